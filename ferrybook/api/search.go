@@ -165,38 +165,71 @@ func (s *search) run(ctx context.Context, g *gateway.Gateway) error {
 	return err
 }
 
+// A probe is the asking of one route. That takes several reads if its directory is very long.
+type probe struct {
+	place
+	names  string // where the directory goes on
+	hits   []hit
+	next   ledger.Optional[ledger.Departure] // the earliest at which any read has stopped
+	failed bool
+}
+
 // ask adds what some routes have from their places on, and sorts. It returns the places of those that gave no answer.
 func (s *search) ask(ctx context.Context, g *gateway.Gateway, places []place, limit int) (failed []place, _ error) {
-	c := ledger.Command{Op: ledger.Search, Wanted: new(s.wanted)}
-	reads := make([]gateway.Read, len(places))
+	probes := make([]*probe, len(places))
 	for i, p := range places {
-		c.Wanted.From, c.Wanted.Limit = p.Departure, limit
-		reads[i] = gateway.Read{Route: p.route, Query: state.Command{Scope: ledger.Directory, Body: c.Encode()}}
+		probes[i] = &probe{place: p}
 	}
-	if err := g.Gather(ctx, ledger.Name, reads); err != nil {
-		return nil, err
+	for open := slices.Clone(probes); len(open) > 0; open = slices.DeleteFunc(open, func(p *probe) bool { return p.failed || p.names == "" }) {
+		if err := s.read(ctx, g, open, limit); err != nil {
+			return nil, err
+		}
 	}
-	v := viewers.Get().(*ledger.Viewer)
-	defer viewers.Put(v)
-	for i, read := range reads {
-		o := read.Outcome
-		a, err := v.Answer(&c, o.Index, o.At, o.Answer) // the offers point only into the answer
-		if o.Status != state.Decided || err != nil || a.Code != ledger.OK {
-			failed = append(failed, places[i])
+	for _, p := range probes {
+		if p.failed {
+			failed = append(failed, p.place)
 			continue
 		}
-		s.hits = slices.Grow(s.hits, len(a.Found.Offers))
-		for j := range a.Found.Offers {
-			offer := &a.Found.Offers[j]
-			s.hits = append(s.hits, hit{place{offer.Departure, read.Route}, offer, o.Index, o.At})
+		if p.next.Given {
+			s.ahead = append(s.ahead, place{p.next.Value, p.route})
+			p.hits = slices.DeleteFunc(p.hits, func(h hit) bool { return h.Compare(p.next.Value) >= 0 })
 		}
-		if a.Found.Next.Given {
-			s.ahead = append(s.ahead, place{a.Found.Next.Value, read.Route})
-		}
+		s.hits = append(s.hits, p.hits...)
 	}
 	slices.SortFunc(s.hits, func(a, b hit) int { return a.compare(b.place) })
 	slices.SortFunc(s.ahead, place.compare)
 	return failed, nil
+}
+
+// read takes each probe one read further.
+func (s *search) read(ctx context.Context, g *gateway.Gateway, probes []*probe, limit int) error {
+	c := ledger.Command{Op: ledger.Search, Wanted: new(s.wanted)}
+	reads := make([]gateway.Read, len(probes))
+	for i, p := range probes {
+		c.Wanted.From, c.Wanted.Limit, c.Wanted.Names = p.Departure, limit, p.names
+		reads[i] = gateway.Read{Route: p.route, Query: state.Command{Scope: ledger.Directory, Body: c.Encode()}}
+	}
+	if err := g.Gather(ctx, ledger.Name, reads); err != nil {
+		return err
+	}
+	v := viewers.Get().(*ledger.Viewer)
+	defer viewers.Put(v)
+	for i, p := range probes {
+		o := reads[i].Outcome
+		a, err := v.Answer(&c, o.Index, o.At, o.Answer) // the offers point only into the answer
+		if p.failed = o.Status != state.Decided || err != nil || a.Code != ledger.OK; p.failed {
+			continue
+		}
+		p.names, p.hits = a.Found.Rest, slices.Grow(p.hits, len(a.Found.Offers))
+		for j := range a.Found.Offers {
+			offer := &a.Found.Offers[j]
+			p.hits = append(p.hits, hit{place{offer.Departure, p.route}, offer, o.Index, o.At})
+		}
+		if next := a.Found.Next; next.Given && (!p.next.Given || next.Value.Compare(p.next.Value) < 0) {
+			p.next = next
+		}
+	}
+	return nil
 }
 
 // render lists the hits as far as every route has been searched.

@@ -30,6 +30,7 @@ type found struct {
 }
 
 // A fleet counts the bytes that its routes answer with. The route "silent" never answers, and "busy" refuses.
+// The directory of "long" comes in parts, which are those of "long", "long-" and "long--".
 type fleet struct {
 	*ledgertest.Cluster
 	*testing.T
@@ -63,9 +64,25 @@ func (f *fleet) Do(ctx context.Context, g group.Group, r mail.Request) (state.Ou
 		return state.Outcome{}, groupclient.ErrTimeout
 	case "busy":
 		return state.Outcome{}, groupclient.ErrBusy
+	case "long":
+		return f.searchPart(ctx, r)
 	}
 	o, err := f.Cluster.Do(ctx, g, r)
 	f.answered.Add(int64(len(o.Answer)))
+	return o, err
+}
+
+func (f *fleet) searchPart(ctx context.Context, r mail.Request) (state.Outcome, error) {
+	c, _ := ledger.DecodeCommand(r.Body)
+	part := cmp.Or(c.Wanted.Names, "long")
+	c.Wanted.Names = ""
+	r.Body = c.Encode()
+	o, _ := f.Cluster.Do(ctx, group.Group{Name: part}, r)
+	a, err := ledger.DecodeAnswer(c, o.Index, o.At, o.Answer)
+	if part != "long--" {
+		a.Found.Rest = part + "-"
+	}
+	o.Answer = a.Encode(c)
 	return o, err
 }
 
@@ -151,6 +168,21 @@ func TestASearchListsEachSailingOnceAndInOrder(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestASearchMergesThePartsOfALongDirectory(t *testing.T) {
+	f, r := newFleet(t, "long", "long-", "long--", "short"), rand.New(rand.NewPCG(1, 2))
+	f.url = strings.Replace(f.url, "long-,long--,", "", 1)
+	var want []found
+	for i := range 4000 {
+		s := found{int64(1 + i), []string{"long", "long-", "long-", "long-", "long--", "short"}[r.IntN(6)], fmt.Sprint("s", i)}
+		f.open(s, 1, nil)
+		s.Route = strings.TrimRight(s.Route, "-")
+		want = append(want, s)
+	}
+	if got, unavailable, _ := f.search(""); !slices.Equal(got, want) || unavailable != nil {
+		t.Errorf("it finds %d sailings, and not %v; there are %d", len(got), unavailable, len(want))
 	}
 }
 

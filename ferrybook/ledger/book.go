@@ -7,7 +7,7 @@ import (
 )
 
 func hold(tx mayfly.Tx, c *Command, answer *Booking) Code {
-	s, code := loadPresent(tx)
+	s, code := loadToWrite(tx)
 	switch {
 	case code != OK:
 		return code
@@ -64,11 +64,11 @@ func (b *row) lastUntil(tx mayfly.Tx, expiresAt int64) {
 	}
 }
 
-// loadBoth returns the sailing and one of its bookings, as they stand at logged time.
+// loadBoth returns the sailing and one of its bookings, as they stand at logged time. It is for writes.
 func loadBoth(tx mayfly.Tx, name string) (s sailing, b row, code Code) {
 	// Ask for both values before judging either, so that a run which finds
 	// neither in memory has them fetched together.
-	s, code = loadPresent(tx)
+	s, code = loadToWrite(tx)
 	if bookingCode := b.load(tx, name); code == OK {
 		code = bookingCode
 	}

@@ -58,6 +58,8 @@ const (
 	ExpireJourney
 	RemindHome // Booking
 	Sweep      // From
+
+	Tidy // a timer: Booking
 )
 
 // Reads.
@@ -80,7 +82,7 @@ var opNames = [...]string{
 	Alter: "alter", Cancel: "cancel", Amend: "amend",
 	HoldJourney: "hold_journey", SellJourney: "sell_journey", ReleaseJourney: "release_journey", RefundJourney: "refund_journey",
 	ExtendJourney: "extend_journey", Change: "change", Detach: "detach",
-	SetLeg: "set_leg", AskHome: "ask_home", ExpireJourney: "expire_journey", RemindHome: "remind_home", Sweep: "sweep",
+	SetLeg: "set_leg", AskHome: "ask_home", ExpireJourney: "expire_journey", RemindHome: "remind_home", Sweep: "sweep", Tidy: "tidy",
 	ReadJourney: "read_journey", ListJourneys: "list_journeys", ReadUntold: "read_untold",
 	ReadSeats: "read_seats", ReadBooking: "read_booking", ListSailings: "list_sailings", ListBookings: "list_bookings", Search: "search",
 }
@@ -150,6 +152,8 @@ type Command struct {
 // Version returns the first version of the ledger that knows the command.
 func (c *Command) Version() int {
 	switch c.Op {
+	case Tidy:
+		return 4
 	case Retire, Cancel:
 		if c.IfEmpty {
 			return 4
@@ -202,7 +206,7 @@ func (c Command) Validate() error {
 			validateDetails(c.Details))
 	case Amend:
 		return c.validateAmend()
-	case Sell, Release, Refund, ReadBooking:
+	case Sell, Release, Refund, ReadBooking, Tidy:
 		return CheckName("booking", c.Booking)
 	case Extend:
 		return errors.Join(CheckName("booking", c.Booking), within("ttl_ms", c.TTL, MinTTL, MaxTTL))
@@ -324,7 +328,7 @@ func (c Command) Encode() []byte {
 		if w.String(c.Details); len(c.Take) > 0 {
 			c.Take.write(&w)
 		}
-	case Sell, Release, Refund, ReadBooking:
+	case Sell, Release, Refund, ReadBooking, Tidy:
 		w.String(c.Booking)
 	case Extend:
 		w.String(c.Booking)
@@ -389,7 +393,7 @@ func readCommand(r *codec.Reader, v *Viewer) Command {
 				r.Fail()
 			}
 		}
-	case Sell, Release, Refund, ReadBooking:
+	case Sell, Release, Refund, ReadBooking, Tidy:
 		c.Booking = r.String()
 	case Extend:
 		c.Booking, c.TTL = r.String(), int64(r.Uint())

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -42,13 +43,16 @@ func (f *fleet) stored(places ...ledger.Place) (rows []byte) {
 	return rows
 }
 
-func newFleet(t *testing.T) *fleet {
-	release, err := state.Describe(dumping{})
+func newFleet(t *testing.T) *fleet { return fleetOf(t, dumping{}, 0) }
+
+// fleetOf takes 0 for the newest version.
+func fleetOf(t *testing.T, machine mayfly.Machine, version uint32) *fleet {
+	release, err := state.Describe(machine)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return &fleet{t: t, Network: solo.NewNetwork(solo.Config{
-		Release: release, Version: release.Newest, Now: ledgertest.Epoch,
+		Release: release, Version: cmp.Or(version, release.Newest), Now: ledgertest.Epoch,
 		Panicked: func(p *state.Panic) { t.Errorf("%v\n%s", p, p.Stack) },
 		Stuck:    func(why error) { t.Error(why) },
 	})}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
@@ -106,6 +107,26 @@ func TestFormatOfTheLedger(t *testing.T) {
 	}
 	next := ledger.Optional[ledger.Departure]{Value: ledger.Departure{At: 7, Sailing: "b"}, Given: true}
 	answers(ledger.Command{Op: ledger.Search}).Pin(g, "a search that goes on", ledger.Answer{Found: &ledger.Found{Next: next}})
+	answers(ledger.Command{Op: ledger.Search}).Pin(g, "a search of part of the directory", ledger.Answer{Found: &ledger.Found{Next: next, Rest: "m"}})
+	commands := golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}
+	commands.Pin(g, "a search of the rest of the directory", ledger.Command{Op: ledger.Search, Wanted: &ledger.Wanted{Limit: 1, Names: "m"}})
+	commands.Pin(g, "version 4, tidy", ledger.Command{Op: ledger.Tidy, Booking: "b7"})
+	pinSweeps(t, g)
+}
+
+// pinSweeps has a sailing's rows after a write that cannot delete all that have ended, and when its first timer is due.
+func pinSweeps(t *testing.T, g *golden.File) {
+	for _, version := range []int{3, 4} {
+		c, putOff, _ := takeTurns(t, 1003, version)
+		c.want(ledger.Release, putOff[0], ledger.Released)
+		var effect golden.Table
+		values := c.Values("r", "s")
+		effect.Add("stored", len(values), values["$"], values["$s"])
+		r := newRush(t, uint32(version))
+		r.holds(r.open("r", "s", 1000), 1000, func(i int) time.Duration { return time.Duration(1+i) * time.Second })
+		effect.Add("due", r.Group("r").Due())
+		g.Pin(fmt.Sprintf("version %d, many holds that end", version), effect.Bytes())
+	}
 }
 
 // pinnedOfVersion3 is as pinnedCommands. A booking is given by the number of its hold, from 0.

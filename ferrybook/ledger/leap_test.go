@@ -1,12 +1,10 @@
 package ledger_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestAHoldThatTheClockLeapsOverLastsForTheRestOfItsTime(t *testing.T) {
@@ -163,30 +161,60 @@ func TestManyHoldsThatEndBehindOneThatALeapPutOffStopNoWrite(t *testing.T) {
 	c.wantFree(many + 2)
 }
 
-// What is left of bug YD2. The two kinds of hold take turns in the order of their rows.
-func TestHoldsThatEndBetweenManyThatALeapPutOffStopNoWrite(t *testing.T) {
-	const many = ledger.MaxLeases / 4
-	c := newCabins(t)
-	c.do(t, ledger.Command{Op: ledger.Alter, Given: ledger.GivenPools, Pools: amounts("cabins", 2*many)})
-	var last string
-	for i := range int64(many) {
-		last = c.hold(1, 100_100+2*i)
+// takeTurns leaves so many holds that a leap has put off, and between each two of their rows one that has ended.
+func takeTurns(t *testing.T, many int64, version int) (c cabins, putOff, ended []string) {
+	c = newCabins(t)
+	c.Raise(version)
+	c.do(t, ledger.Command{Op: ledger.Alter, Given: ledger.GivenPools, Pools: amounts("cabins", int(2*many))})
+	for i := range many {
+		putOff = append(putOff, c.hold(1, 100_100+2*i))
 	}
 	c.Leap(100_000)
-	for i := range int64(many) {
-		c.hold(1, 101+2*i)
+	for i := range many {
+		ended = append(ended, c.hold(1, 101+2*i))
 	}
 	c.Pass(101 + 2*many)
 	c.wantFree(many)
-	knownissue.Expect(t, "YD2", "writes more than a node allows", func() (err error) {
-		defer func() {
-			if cause := recover(); cause != nil {
-				err = fmt.Errorf("the sale fails: %v", cause)
-			}
-		}()
-		if a, _ := c.do(t, ledger.Command{Op: ledger.Sell, Booking: last}); a.Code != ledger.OK {
-			t.Errorf("the sale is answered %v", a.Code)
-		}
-		return nil
-	}())
+	return c, putOff, ended
+}
+
+func (c cabins) want(op ledger.Op, booking string, state ledger.State) {
+	c.Helper()
+	if a, _ := c.do(c, ledger.Command{Op: op, Booking: booking, TTL: ledger.DefaultTTL}); a.Code != ledger.OK || a.Booking.State != state {
+		c.Fatalf("%v is answered %v, and the booking is %v, not %v", op, a.Code, a.Booking.State, state)
+	}
+}
+
+// Bug YD2 again.
+func TestHoldsThatEndBetweenManyThatALeapPutOffStopNoWrite(t *testing.T) {
+	const many = ledger.MaxLeases / 4
+	c, putOff, _ := takeTurns(t, many, 4)
+	c.want(ledger.Sell, putOff[many-1], ledger.Sold)
+	c.wantFree(many)
+	c.hold(many, ledger.MaxTTL)
+	c.wantFree(0)
+	c.Pass(100_000)
+	c.wantFree(many - 1)
+}
+
+func TestAnEndedHoldThatNoWriteHasDeletedIsFreedOnce(t *testing.T) {
+	const many = 4500
+	c, putOff, _ := takeTurns(t, many, 4)
+	for i, name := range putOff[:6] {
+		c.want(ledger.Release, name, ledger.Released)
+		c.wantFree(many + 1 + int64(i))
+	}
+	if rows := len(c.Values("r", "s")) - 1 - 2*many; rows != many-6 {
+		t.Errorf("beside the sailing and its bookings, %d rows are left", rows)
+	}
+}
+
+func TestACancellationEndsNoHoldThatHadExpiredBehindALeap(t *testing.T) {
+	const many = 4500
+	c, putOff, ended := takeTurns(t, many, 4)
+	c.do(t, ledger.Command{Op: ledger.Cancel})
+	for _, i := range []int{0, many / 2, many - 1} {
+		c.want(ledger.ReadBooking, putOff[i], ledger.Released)
+		c.want(ledger.ReadBooking, ended[i], ledger.Expired)
+	}
 }

@@ -11,6 +11,7 @@
 // next loads the seats or the booking compares its expiry with the log's time,
 // which is the same on every node and never runs backwards. If the clock has leapt
 // over the expiry with nothing to confirm it, Tx.Deadline says when it is instead.
+// Only where that work piles up is its result stored: see tidy.go.
 // Nor does a cancellation write any booking: whoever loads one looks at its sailing.
 //
 // Journeys span sailings and routes: see journey.go.
@@ -26,6 +27,7 @@ const (
 	seatsKey    = "$" // and with a seat's number, a startKey
 	detailsKey  = "$details"
 	leasePrefix = "$t" // see leaseKey
+	spentKey    = "$s" // see spentHolds
 
 	tallyKey      = "$h"
 	journeyPrefix = "$j" // see journeyKey
@@ -79,6 +81,9 @@ func answer(tx mayfly.Tx, data []byte, write bool) []byte {
 		a.Code = alter(tx, &c, &a.Timetable)
 	case Retire:
 		a.Code = retire(tx, c.IfEmpty)
+	case Tidy:
+		tidy(tx, c.Booking)
+		return nil
 	case ReadSeats:
 		a.Code = readSeatsOf(tx, &a)
 	case ReadBooking:

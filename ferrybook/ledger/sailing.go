@@ -19,9 +19,13 @@ type header struct {
 	hasDetails bool
 	pools      []pool // in the order in which they were added; none is ever removed
 
-	rows  int        // how many of its lease rows are live
-	first leaseKey   // those from here on are, and no others
-	ended []keyRange // runs of rows beyond first that are no longer, and so must be deleted with this value's next write
+	rows     int      // how many of its lease rows are live
+	first    leaseKey // those from here on are, unless they are spent
+	hasSpent bool     // it has a spentKey
+
+	// The rest is this call's, and not in the value.
+	spent []uint64 // see spentHolds
+	swept swept
 }
 
 // terms are what a search must know of a sailing before it looks at the seats.
@@ -152,7 +156,8 @@ func (s *sailing) leased(tx mayfly.Tx, b *row) bool {
 		return s.leases.has(newLease(b.ExpiresAt, b.Seats[0]))
 	}
 	key := b.leaseKey()
-	if key.less(s.first) {
+	//guard:spent-lease-is-not-live key.less(s.first)
+	if key.less(s.first) || s.isSpent(tx, key) {
 		return false
 	}
 	_, ok := tx.Get(key.String())
@@ -183,19 +188,22 @@ func (s *sailing) count(b *row, sign int64) {
 func (s *sailing) put(tx mayfly.Tx, before, after *Booking) {
 	var w codec.Writer
 	if s.header != nil {
-		for _, run := range s.ended {
-			//guard:ended-lease-is-freed-once skip
-			tx.DeleteRange(run.from, run.to)
-		}
+		s.storeSweep(tx)
 		w = append(make(codec.Writer, 0, 128), 0)
 		s.header.write(&w)
 	}
 	tx.Put(seatsKey, s.encode(w, before, after))
 }
 
+// These are stored in the byte after a header's terms.
+const (
+	hasDetails = 1 << iota
+	hasSpent
+)
+
 func (h *header) write(w *codec.Writer) {
 	h.terms.write(w)
-	w.Bool(h.hasDetails)
+	w.Byte(flag(h.hasDetails, hasDetails) | flag(h.hasSpent, hasSpent))
 	w.Uint(uint64(len(h.pools)))
 	for _, p := range h.pools {
 		w.String(p.name)
@@ -208,7 +216,8 @@ func (h *header) write(w *codec.Writer) {
 }
 
 func readHeader(r *codec.Reader) *header {
-	h := &header{terms: readTerms(r), hasDetails: r.Bool(), pools: make([]pool, readPoolCount(r))}
+	t, flags := readTerms(r), r.Byte()
+	h := &header{terms: t, hasDetails: flags&hasDetails != 0, hasSpent: flags&hasSpent != 0, pools: make([]pool, readPoolCount(r))}
 	for i := range h.pools {
 		p := pool{r.View(), int64(r.Uint()), int64(r.Uint())}
 		if h.pools[i] = p; p.taken < 0 || p.taken > p.size {

@@ -12,9 +12,6 @@ import (
 // Undated stands for the departure of a sailing that has none. It is after every other.
 const Undated = MaxNumber + 1
 
-// searchBytes is how much of the sailings' values one search reads, before it leaves the rest for the next.
-const searchBytes = 8 << 20
-
 // usualOffer is about the bytes of an offer with one pool.
 const usualOffer = 64
 
@@ -36,12 +33,14 @@ type Wanted struct {
 	Seats  int64
 	Take   Amounts
 	Limit  int
+	Names  string // it looks only at the directory from this name on
 }
 
 // Found is the answer to a Search.
 type Found struct {
 	Offers []Offer             // in order
 	Next   Optional[Departure] // the From that continues the search, if it has not looked at all
+	Rest   string              // the Names of another search with the same From, if the directory is too long for one
 }
 
 // An Offer is a sailing that a search has found.
@@ -51,10 +50,18 @@ type Offer struct {
 	Pools, Free      Amounts
 }
 
-// search reads the directory, and then only those sailings that depart in time.
+// search reads the directory, and then only those sailings that depart in time. The directory gets half of scanBytes at most.
+// The last sailing may go beyond them by MaxLeases rows, which is about 16 MiB.
 func search(tx mayfly.Tx, w *Wanted) (*Found, Code) {
 	departures := make([]Departure, 0, 32)
-	for sailing, value := range tx.Listed("") {
+	var found Found
+	var read, size, missing int
+	for sailing, value := range tx.Listed(w.Names) {
+		if read >= scanBytes/2 {
+			found.Rest = sailing
+			break
+		}
+		read += rowBytes("", sailing, value)
 		l, ok := decodeLabel(sailing, value)
 		if !ok {
 			return nil, Damaged
@@ -69,10 +76,9 @@ func search(tx mayfly.Tx, w *Wanted) (*Found, Code) {
 	}
 	slices.SortFunc(departures, Departure.Compare)
 
-	found := Found{Offers: slices.Grow([]Offer(nil), min(len(departures), w.Limit))}
-	var read, size, missing int
+	found.Offers = slices.Grow(found.Offers, min(len(departures), w.Limit))
 	for i, d := range departures {
-		if len(found.Offers)+missing == w.Limit || i == pageRows || read >= searchBytes || size >= pageBytes {
+		if len(found.Offers)+missing == w.Limit || i == pageRows || read >= scanBytes || size >= pageBytes {
 			found.Next = Optional[Departure]{d, true}
 			break
 		}
@@ -82,7 +88,9 @@ func search(tx mayfly.Tx, w *Wanted) (*Found, Code) {
 				missing++ // it goes on, to have them all fetched together
 				return
 			}
-			read += s.size() + len(s.leases)
+			if read += s.size() + len(s.leases); s.header != nil {
+				read += s.swept.bytes
+			}
 			if o := s.offer(d); w.suits(&o) {
 				found.Offers = append(found.Offers, o)
 				size += 20 + len(d.Sailing) + 2*o.Pools.mostBytes()
@@ -117,11 +125,17 @@ func (w *Wanted) write(out *codec.Writer) {
 	out.Int(w.Before)
 	out.Int(w.Seats)
 	w.Take.write(out)
-	out.Uint(uint64(w.Limit))
+	if out.Uint(uint64(w.Limit)); w.Names != "" {
+		out.String(w.Names)
+	}
 }
 
 func readWanted(r *codec.Reader) *Wanted {
-	return &Wanted{readDeparture(r), r.Int(), r.Int(), readAmounts(r), int(r.Uint())}
+	w := &Wanted{From: readDeparture(r), Before: r.Int(), Seats: r.Int(), Take: readAmounts(r), Limit: int(r.Uint())}
+	if r.Len() > 0 {
+		w.Names = r.String()
+	}
+	return w
 }
 
 func (d Departure) write(w *codec.Writer) {
@@ -131,9 +145,18 @@ func (d Departure) write(w *codec.Writer) {
 
 func readDeparture(r *codec.Reader) Departure { return Departure{r.Int(), r.String()} }
 
+// These are in the first byte of a Found.
+const (
+	foundNext = 1 << iota
+	foundRest
+)
+
 func (f *Found) write(w *codec.Writer) {
-	if w.Bool(f.Next.Given); f.Next.Given {
+	if w.Byte(flag(f.Next.Given, foundNext) | flag(f.Rest != "", foundRest)); f.Next.Given {
 		f.Next.Value.write(w)
+	}
+	if f.Rest != "" {
+		w.String(f.Rest)
 	}
 	*w = slices.Grow(*w, usualOffer*len(f.Offers))
 	for _, o := range f.Offers {
@@ -147,8 +170,12 @@ func (f *Found) write(w *codec.Writer) {
 
 func readFound(r *codec.Reader) *Found {
 	var f Found
-	if r.Bool() {
+	flags := r.Byte()
+	if flags&foundNext != 0 {
 		f.Next = Optional[Departure]{readDeparture(r), true}
+	}
+	if flags&foundRest != 0 {
+		f.Rest = r.String()
 	}
 	f.Offers = slices.Grow(f.Offers, min(r.Len()/usualOffer*3/2, MaxListed))
 	for r.Len() > 0 {

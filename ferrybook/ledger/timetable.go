@@ -70,7 +70,7 @@ func open(tx mayfly.Tx, c *Command) Code {
 
 // alter carries out an Alter or a Cancel. Neither reads or writes any booking.
 func alter(tx mayfly.Tx, c *Command, answer *Timetable) Code {
-	s, code := loadPresent(tx)
+	s, code := loadToWrite(tx)
 	listed, listedOK := ownLabel(tx)
 	switch {
 	case code != OK:
@@ -177,7 +177,7 @@ func ownLabel(tx mayfly.Tx) (l label, ok bool) {
 }
 
 func retire(tx mayfly.Tx, ifEmpty bool) Code {
-	s, code := loadPresent(tx)
+	s, code := loadToWrite(tx)
 	if code == OK {
 		code = s.mayRetire(tx)
 	}

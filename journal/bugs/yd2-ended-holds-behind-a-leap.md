@@ -6,7 +6,7 @@
 
 **Fix.** Each run of them is deleted as one range. `ledgertest` now has the limit on what a command writes.
 
-**What is left.** The cost is by the runs. It takes some 9,000 holds that are put off, each with an ended one between it and the next, and no write to the sailing while those end, to reach the limit.
-A time in the header, up to which rows count as freed, would need no deletion. But a deadline falls back once its leap is forgotten, and a live row would then count as freed. That was only reasoned.
+**That was not all.** The cost was then by the runs. Some 9,000 holds that were put off, each with an ended one between it and the next, still reached the limit.
+From the ledger's version 4, a write deletes 1,000 runs at most. It names the holds of the other ended rows in one value, at 1 to 3 bytes each, and later writes delete those. [The decision](../decisions/tidying-expired-holds.md) has what else was thought of.
 
-**Test.** `ledger.TestManyHoldsThatEndBehindOneThatALeapPutOffStopNoWrite`. For what is left, `ledger.TestHoldsThatEndBetweenManyThatALeapPutOffStopNoWrite` is expected to fail. The writes are refused, and no answer is wrong.
+**Tests.** In `ledger`: `TestManyHoldsThatEndBehindOneThatALeapPutOffStopNoWrite`, `TestHoldsThatEndBetweenManyThatALeapPutOffStopNoWrite`, `TestAnEndedHoldThatNoWriteHasDeletedIsFreedOnce` and `TestACancellationEndsNoHoldThatHadExpiredBehindALeap`.

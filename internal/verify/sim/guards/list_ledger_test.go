@@ -35,6 +35,26 @@ var ledgerGuards = []guard{
 		symptom: `cabins are free`,
 	},
 	{
+		name:    "spent-lease-is-freed-once",
+		test:    test{"ferrybook/ledger", "TestAnEndedHoldThatNoWriteHasDeletedIsFreedOnce"},
+		symptom: `cabins are free`,
+	},
+	{
+		name:    "spent-lease-is-not-live",
+		test:    test{"ferrybook/ledger", "TestACancellationEndsNoHoldThatHadExpiredBehindALeap"},
+		symptom: `the booking is released, not expired`,
+	},
+	{
+		name:    "ended-leases-are-tidied-unasked",
+		test:    test{"ferrybook/ledger", "TestHoldsThatHaveExpiredAreNotWalkedByEveryRead"},
+		symptom: `a read walks`,
+	},
+	{
+		name:    "long-sweep-is-stored-though-refused",
+		test:    test{"ferrybook/ledger", "TestARefusedWriteStoresALongSweep"},
+		symptom: `a read walks`,
+	},
+	{
 		name:    "lease-row-comes-after-those-that-have-ended",
 		test:    test{"ferrybook/ledger", "TestAmendingAHoldThatALeapPutOffFreesNothing"},
 		symptom: `cabins are free`,
