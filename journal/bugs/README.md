@@ -909,3 +909,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [CB4](cb4-the-feed-refused-its-own-positions.md) After a reboot, the feed refused its own positions
 - [BL1](bl1-own-writes-filled-a-disk-for-good.md) A cluster's own writes filled its disk, and it never got the room back
 - [K259](k259-the-charts-test-on-busy-cores.md) The chart's loss of two pods has long gaps on busy cores (open, as part of QO4)
+- [BD10, BD5, BL3](bd10-expired-holds-were-walked-by-every-call.md) Expired holds were walked by every call

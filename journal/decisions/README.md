@@ -179,3 +179,4 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [late-and-empty-answers.md](late-and-empty-answers.md) | why no late request or empty answer of a bucket spoils a series |
 | [narrow-links-to-a-bucket.md](narrow-links-to-a-bucket.md) | timing by progress; the allowance of slots, and lanes |
 | [own-tokens.md](own-tokens.md) | a port proves itself before it is sent a token; a library client is a guest; why a worker stays trusted |
+| [tidying-expired-holds.md](tidying-expired-holds.md) | who stores a long sweep; rows that end behind a live one; a search of a long directory |
