@@ -48,6 +48,9 @@ func TestBookingCommands(t *testing.T) {
 		{"sell r morning", "sell takes ROUTE SAILING BOOKING"},
 		{"seats r morning --gateway 127.0.0.1:1 --timeout 2s", "mayfly up"},
 	} {
+		if strings.HasPrefix(step[0], "retire") {
+			routes.Upgrade() // until here, bookings have version 1's short names
+		}
 		var out strings.Builder
 		root := rootCommand()
 		root.SetArgs(strings.Fields(step[0]))
