@@ -910,3 +910,8 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BL1](bl1-own-writes-filled-a-disk-for-good.md) A cluster's own writes filled its disk, and it never got the room back
 - [K259](k259-the-charts-test-on-busy-cores.md) The chart's loss of two pods has long gaps on busy cores (open, as part of QO4)
 - [BD10, BD5, BL3](bd10-expired-holds-were-walked-by-every-call.md) Expired holds were walked by every call
+- [CB2](cb2-a-ttl-ran-with-no-gateway.md) A TTL ran down while no gateway reached its stream
+- [CB3](cb3-a-reboot-put-off-a-date.md) A reboot put off `Stream-Expires-At`
+- [CA3](ca3-a-gateways-clock-failed-appends.md) A wrong clock under a gateway failed appends
+- [CB6](cb6-a-source-refused-its-forks-offset.md) A source refused the offset of a fork that was made within an append
+- [CB7](cb7-a-feed-slept-through-a-move.md) A feed was deaf for 10 s after sleep was turned off
