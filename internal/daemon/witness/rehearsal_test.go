@@ -3,6 +3,7 @@ package witness
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 )
@@ -62,5 +63,26 @@ func TestARehearsalSaysWhetherWritesWouldGoOn(t *testing.T) {
 				s.confirmsNothing()
 			}
 		})
+	}
+}
+
+// Bug BB4.
+func TestAMachineSaysThatItsFolderFails(t *testing.T) {
+	t.Parallel()
+	m := siteOf(t, 6)[5]
+	trouble := func() (said string) {
+		m.mirror.Load().Save()
+		if err := m.cfg.Control.Get(t.Context(), m.address, TroublePath, &said); err != nil {
+			t.Fatal(err)
+		}
+		return said
+	}
+	mend := m.makeReadOnly()
+	m.mirror.Load().hear(report{0: {{Boot: 9, Count: 1}}})
+	if said := trouble(); !strings.Contains(said, "cannot be written") {
+		t.Errorf("it says %q", said)
+	}
+	if mend(); trouble() != "" {
+		t.Error("once it is mended, it says:", trouble())
 	}
 }
