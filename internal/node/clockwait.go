@@ -42,8 +42,9 @@ type arrival struct {
 	leader  *leader
 	request *mail.Request
 	at      time.Duration
-	number  uint64 // of a read, which is evaluated and confirmed meanwhile
-	nonce   uint64 // of a write that came with cues
+	number  uint64        // of a read, which is evaluated and confirmed meanwhile
+	nonce   uint64        // of a write that came with cues
+	stalled time.Duration // since when it has been first, and has waited only for the shards; or 0
 }
 
 // leave sets to work on a request that has been taken out of the clock wait.
@@ -121,6 +122,7 @@ func (b *clockWait) serve() {
 				return
 			}
 			if forShards {
+				b.waiting[0].stalled = cmp.Or(first.stalled, now)
 				return
 			}
 			cleared = first.at

@@ -50,14 +50,20 @@ func (l *leader) watchTimersOnceTold() {
 // The next commit looks at the timers again.
 func (l *leader) holdsTimers() bool {
 	//guard:group-that-saves-room-fires-no-timer l.savesRoom() => false
-	return l.savesRoom() || l.cannotCommit()
+	return l.savesRoom() || l.cannotCommit() || l.awaitsSilentShards()
+}
+
+// awaitsSilentShards reports whether calls cannot even be logged, since the shards do not tell the time.
+func (l *leader) awaitsSilentShards() bool {
+	waiting := l.node.clockWait.waiting
+	return l.inClockWait > 0 && len(waiting) > 0 && waiting[0].stalled != 0 && l.isOverdue(l.now()-waiting[0].stalled)
 }
 
 func (l *leader) cannotCommit() bool {
-	if l.lacksRoom() {
-		return true
-	}
-	owed := l.commitOwed()
+	return l.lacksRoom() || l.isOverdue(l.commitOwed())
+}
+
+func (l *leader) isOverdue(owed time.Duration) bool {
 	//guard:group-that-cannot-commit-fires-no-timer owed > health.Doubt => false
 	return owed > health.Doubt && owed > health.Calls(3, l.node.cfg.Shard.Typical())+2*l.node.cfg.Crew.Delay()
 }

@@ -11,8 +11,9 @@ import (
 )
 
 // A state machine learns of an outage only from a timer that is late.
+// In a few seeds the route is on so few machines that the write waits for the shards' clocks, and is in no entry.
 func TestNoTimerIsStampedWhileItsGroupCannotCommit(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.errands, p.storeDelay = true, delay.Latency{P50: ms, P99: 2 * ms} }, func(d idleGroups) {
+	withSleepersInSeeds(t, 25, 1, func(p *plan) { p.errands, p.storeDelay = true, delay.Latency{P50: ms, P99: 2 * ms} }, func(d idleGroups) {
 		d.askNow(d.setTimer(800*ms), 0)
 		for _, s := range d.shards {
 			s.hung = d.now + 1500*ms
