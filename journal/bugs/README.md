@@ -915,3 +915,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [CA3](ca3-a-gateways-clock-failed-appends.md) A wrong clock under a gateway failed appends
 - [CB6](cb6-a-source-refused-its-forks-offset.md) A source refused the offset of a fork that was made within an append
 - [CB7](cb7-a-feed-slept-through-a-move.md) A feed was deaf for 10 s after sleep was turned off
+- [BC9](bc9-alarms-took-every-place.md) Routes with alarms took every place
+- [BC12](bc12-homes-and-legs-waited-for-each-other.md) Homes and their legs' routes waited for each other's places
+- [K280](k280-stories-of-sleep-passed-by-luck.md) Stories of sleep passed by their seeds' luck, and a timer hid an outage
