@@ -37,7 +37,7 @@ Those faults then took 4.4, 1.1 and 0.7 s, on cores as crowded, with the server'
 
 The random test on a fake bucket found [QH1](../bugs/qh1-a-checkpoint-thwarts-a-takeover.md). A seed fixes its faults, but not the order of goroutines within one instant, so two runs of it differ a little.
 
-With faults planted, 47 of its 60 seeds caught a missing check of the head, and 3 a missing window. None caught a seal that is ignored or deleted, which [scripted tests](../../store/bucket/fence_test.go) do.
+With faults planted, 47 of its 60 seeds caught a missing check of the head, and 3 a missing window. None caught a seal that is ignored or deleted, which [scripted tests](../../store/bucket/fence_test.go) do. [Most do now](../bugs/k284-what-the-outside-stores-tests-missed.md).
 
 A rule that the collector spares a later run's objects had no test that could fail. It lists before it publishes, and a later run raises the head before it writes, so the publication fails first.
 

@@ -103,6 +103,7 @@ func (s *storm) run() {
 			s.tasks.Go(func() { clock.Sleep(ctx, wait); s.takeOver(ctx) })
 		}
 	}
+	s.overtake(ctx, r)
 	end()
 	s.mu.Lock()
 	for _, o := range s.owners {
@@ -148,6 +149,38 @@ func (s *storm) takeOver(ctx context.Context) {
 	for caller := range uint64(4) {
 		s.tasks.Go(func() { s.call(ctx, o, uint64(l.id)<<8|caller) })
 	}
+}
+
+// overtake replaces an owner whose slots are on their way, and lets those land before it learns of that in any other way.
+// Only the seals can then stop it. Chance seldom does this, since its next read of the head tells it.
+func (s *storm) overtake(ctx context.Context, r *rand.Rand) {
+	upTo := func(d time.Duration) { time.Sleep(time.Duration(r.Int64N(int64(d)))) }
+	s.fake.with(func() { s.fake.weather = weather{missed: s.fake.weather.missed} })
+	s.takeOver(ctx)
+	upTo(time.Second)
+	s.mu.Lock()
+	zombie := s.owners[len(s.owners)-1].link
+	s.mu.Unlock()
+
+	slots, rest := make(chan struct{}), make(chan struct{})
+	var blind atomic.Bool
+	s.fake.with(func() {
+		s.fake.meddle = func(from *link, _, name string) error {
+			if from == zombie && strings.HasPrefix(name, "log/") {
+				<-slots
+			} else if from == zombie && blind.Load() {
+				<-rest
+			}
+			return nil
+		}
+	})
+	upTo(200 * time.Millisecond)
+	blind.Store(true)
+	s.takeOver(ctx)
+	upTo(2 * time.Second) // in which the collector may come
+	close(slots)
+	upTo(200 * time.Millisecond)
+	close(rest)
 }
 
 // call goes on until the store stops.
