@@ -38,6 +38,8 @@ type Config struct {
 	// CrashDatabase crashes the database under the shards, and returns once
 	// that is running again. It may be nil.
 	CrashDatabase func(context.Context) error
+	// EmptyStore is the URL of another outside store like the shards', in which one backup can be restored. It may be empty.
+	EmptyStore string
 
 	History  string
 	Check    check.Options

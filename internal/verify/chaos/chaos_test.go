@@ -49,27 +49,52 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 			t.Parallel()
 			room <- struct{}{}
 			defer func() { <-room }()
-			flags := strings.Fields("--routes=4 --shards=5 --nodes-per-worker=1 " + c.flags)
-			var crash func(context.Context) error
-			if c.name == "postgres" {
-				db := pgtest.New(t)
-				flags, crash = append(flags, "--store="+db.URL), func(context.Context) error { db.Crash(); return nil }
-			}
-			if c.name == "bucket" {
-				flags = append(flags, "--store=s3://"+awstest.Bucket+"/p?endpoint="+awstest.StartS3(t).Direct)
-			}
-			own, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: flags, Env: awstest.Environment()})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer own.Stop()
-			target, err := bench.Own(t.Context(), own)
-			if err != nil {
-				t.Fatal(err)
-			}
-			keepsPromises(t, target, own, own.Output, c.faults, crash)
+			keepsPromisesAlone(t, program, c.name, c.flags, c.faults)
 		})
 	}
+}
+
+// Bug K284. Each has two clusters and their stores' servers, and so does not run beside the others.
+func TestABackupOfAnOutsideStoreRunsBesideIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts clusters")
+	}
+	program, err := spawn.Build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"bucket", "postgres"} {
+		t.Run(name, func(t *testing.T) { keepsPromisesAlone(t, program, name, "", "back-up") })
+	}
+}
+
+// keepsPromisesAlone tries a lone machine. It has an outside store if that is its name.
+func keepsPromisesAlone(t *testing.T, program, name, moreFlags, faults string) {
+	flags := strings.Fields("--routes=4 --shards=5 --nodes-per-worker=1 " + moreFlags)
+	var outside Config
+	switch name {
+	case "postgres":
+		db := pgtest.New(t)
+		flags = append(flags, "--store="+db.URL)
+		outside.CrashDatabase = func(context.Context) error { db.Crash(); return nil }
+		if faults == "back-up" {
+			outside.EmptyStore = pgtest.New(t).URL // one server has too few connections for two clusters
+		}
+	case "bucket":
+		endpoint := awstest.StartS3(t).Direct
+		flags = append(flags, "--store=s3://"+awstest.Bucket+"/p?endpoint="+endpoint)
+		outside.EmptyStore = "s3://" + awstest.Bucket + "/restored?endpoint=" + endpoint
+	}
+	own, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: flags, Env: awstest.Environment()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer own.Stop()
+	target, err := bench.Own(t.Context(), own)
+	if err != nil {
+		t.Fatal(err)
+	}
+	keepsPromises(t, target, own, own.Output, faults, outside)
 }
 
 func TestPromisesHoldOnManyMachines(t *testing.T) {
@@ -96,16 +121,17 @@ func TestPromisesHoldOnManyMachines(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			keepsPromises(t, target, nil, fleet.Front().Output, faults, nil)
+			keepsPromises(t, target, nil, fleet.Front().Output, faults, Config{})
 		})
 	}
 }
 
-func keepsPromises(t *testing.T, target *bench.Target, own *spawn.Cluster, output func() string, faults string, crash func(context.Context) error) {
+// keepsPromises takes from outside what reaches the shards' outside store, if they have one.
+func keepsPromises(t *testing.T, target *bench.Target, own *spawn.Cluster, output func() string, faults string, outside Config) {
 	result, err := Run(t.Context(), target, own, Config{
 		Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Follow: true, Connections: 1000, Orders: 10, Rough: true},
 		Faults:   strings.Fields(faults), Pause: 6 * time.Second, Outage: 2 * time.Second, Watch: time.Second,
-		CrashDatabase: crash, History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
+		CrashDatabase: outside.CrashDatabase, EmptyStore: outside.EmptyStore, History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
 	})
 	if err != nil {
 		t.Fatal(err, output())

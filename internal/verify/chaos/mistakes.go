@@ -87,10 +87,17 @@ func copyFile(to, from string) error {
 	return os.WriteFile(to, data, 0o600)
 }
 
+const storeFlag = "--store="
+
 // backUp takes a backup under load, restores it, and runs that beside the cluster.
 func backUp(t *trial) {
 	t.owned()
-	t.disks()
+	var stores []string
+	if t.EmptyStore != "" {
+		stores = []string{storeFlag + t.EmptyStore}
+	} else {
+		t.disks()
+	}
 	dir := t.scratch()
 	if t.err != nil {
 		return
@@ -108,8 +115,8 @@ func backUp(t *trial) {
 	began := t.load.Elapsed()
 	t.mayfly("backup", backup, "--data", t.own.Dir)
 	t.wait("the backup took", t.since(began), 0)
-	t.mayfly("restore", backup, "--data", restored, "--trial")
-	second := t.beside(restored)
+	t.mayfly(append([]string{"restore", backup, "--data", restored, "--trial"}, stores...)...)
+	second := t.beside(restored, stores...)
 
 	compared := 0
 	api := t.clientOf(second)
@@ -193,8 +200,8 @@ func (t *trial) rival(second *spawn.Cluster) {
 }
 
 // beside runs a second cluster in dir, on the first one's mailbox servers, until the
-// trial heals.
-func (t *trial) beside(dir string) (second *spawn.Cluster) {
+// trial heals. It has none of the first one's outside stores, but those that the flags name.
+func (t *trial) beside(dir string, stores ...string) (second *spawn.Cluster) {
 	t.do(func() error {
 		card, err := datadir.ReadCard(t.own.Dir)
 		if err != nil {
@@ -204,6 +211,7 @@ func (t *trial) beside(dir string) (second *spawn.Cluster) {
 			return skip("a second cluster would need a cluster file of its own")
 		}
 		o := spawn.Options{Program: t.own.Program, Dir: dir, Flags: slices.Clone(t.own.Flags), Env: slices.Clone(t.own.Env)}
+		o.Flags = append(slices.DeleteFunc(o.Flags, func(flag string) bool { return strings.HasPrefix(flag, storeFlag) }), stores...)
 		if card.Mail.Servers[0].Host != "" { // they are the cluster's own
 			if t.own.CA() != "" {
 				return skip("with --tls, the cluster's own mailbox servers cannot be given as --nats")
@@ -239,7 +247,9 @@ func (t *trial) scratch() (dir string) {
 // mayfly runs a command of the cluster's program.
 func (t *trial) mayfly(args ...string) {
 	t.do(func() error {
-		out, err := exec.CommandContext(t.ctx, t.own.Program, args...).CombinedOutput()
+		cmd := exec.CommandContext(t.ctx, t.own.Program, args...)
+		cmd.Env = append(cmd.Environ(), t.own.Env...)
+		out, err := cmd.CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("mayfly %s: %w: %s", args[0], err, out)
 		}
