@@ -142,6 +142,7 @@ func (c creation) copySnapshot(a *record.Access, done func(error)) {
 		read = a.Meter.BytesRead
 		watch.Reset(copyPatience)
 	})
+	//guard:copier-leaves-a-lost-value-to-the-node Unclaimed: true => Unclaimed: false
 	lsm.NewShelf(lsm.Config{Record: a, Unclaimed: true}, state.Root{}).CopyFrom(c.inv.From, c.log.Root, c.inv.Source.Node, func(err error) {
 		if watch.Stop(); lsm.IsGone(err) {
 			err = fmt.Errorf("%w: %w", ErrSourceGone, err)

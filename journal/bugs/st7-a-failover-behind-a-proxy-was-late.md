@@ -13,3 +13,4 @@ A model tester cut a primary's power behind HAProxy, which by default leaves old
 **Since [TB2](tb2-a-standby-without-fsync.md)** the URL must list the standby after the proxy. So the tester's script, which named only the proxy, is refused at its start, and was staged again with the standby listed.
 A model tester who wrote neither judged that copy: its faults, load and limit of 5 s are the same, but it is a little easier, since a shard can reach the promoted server without the proxy.
 `postgres.TestCallsFollowAProxyToAPromotedStandbyInTime` closes that way at the failover, and has the same limit. It fails without the fix.
+The guards `stuck-call-has-a-new-connection-tried` and `connections-to-an-old-primary-are-closed` show that for both tests, each with one half of the fix.

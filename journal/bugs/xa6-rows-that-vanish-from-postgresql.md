@@ -46,3 +46,5 @@ That still left two cases.
 `shard.TestADamagedSchemaIsKeptWhileItMayBeNeeded`; `progress.TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot`; `e2e.TestAShardWhoseDatabaseIsDamagedRefills`.
 
 **Since each transaction stores a mark,** the tester's script finds no page that has only the route's rows, and cannot run. It was staged again with other rows allowed on that page, five times, in three of which they were only marks. The route waited each time, and the sale came back with the other shards.
+
+The project's tests stage the fault without that script, by blanking pages under a running server. The guards `row-that-has-vanished-is-damage` and `read-that-lacks-a-confirmed-key-is-damage` take out the two checks, and the tests then read the gap with no error.

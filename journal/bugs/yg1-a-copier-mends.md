@@ -9,4 +9,4 @@ A listing of such a record can name a value that its disk has lost. The shelf th
 
 The first fix knew such a shelf by its lack of that callback. The state's own tests have none either, and four of them failed, so the keeper now says it outright.
 
-**Test.** That seed, which panics without the fix. No story stages it, so a change in what the seeds draw can hide it again.
+**Test.** `sim.TestARecordThatHasLostAValueIsFilled`, with the guard `copier-leaves-a-lost-value-to-the-node`.

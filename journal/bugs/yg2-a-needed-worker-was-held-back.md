@@ -9,4 +9,5 @@ The route had four workers, so its fifth counted as a spare. But two records wer
 
 **A wrong guess.** A late worker had answered old roll calls, which the keeper took for congestion, and which lengthened that wait. We first bounded each answer by its worker's age. The seed still failed, so that was taken out.
 
-**Test.** That seed, which fails without the fix. No story stages it, so a change in what the seeds draw can hide it again.
+**Test.** `keeper.TestAWorkerThatARejoinNeedsIsNotHeldBack`, with the guard `worker-that-a-rejoin-needs-is-no-spare`.
+The first fix has since given way to [the order of places](../decisions/one-order-of-places.md), in which every slot that a rejoin needs is pressing.

@@ -124,6 +124,7 @@ func (s *Store) sendSlot() {
 		found, err := s.folder.write(s.life, name, body, "")
 		return func() {
 			//guard:bucket-stops-at-a-seal !bytes.Equal(found.body, body) => bytes.Equal(found.body, nil) && false
+			//guard:storms-notice-an-ignored-seal false
 			if !bytes.Equal(found.body, body) {
 				s.stop(ErrTaken)
 			} else if l.took(time.Since(began)); end.slot > l.confirmed.slot {

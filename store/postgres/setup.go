@@ -35,6 +35,7 @@ func (s *setup) ensure(ctx context.Context, c *pgx.Conn) error {
 		}
 	}
 	//guard:postgres-checks-hash-of-schema checkedScript(schemaSQL) => schemaSQL
+	//guard:row-that-has-vanished-is-damage schemaSQL => $1
 	if _, err := c.Exec(brief, checkedScript(schemaSQL)); err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ func (s *sockets) add(c *pgx.Conn) {
 func (s *sockets) closeOthers(c *pgx.Conn) {
 	present := c.PgConn().CustomData()[primaryKey]
 	for socket, primary := range s.primaries.Range {
+		//guard:connections-to-an-old-primary-are-closed present != "" && primary != present && false
 		if present != "" && primary != present {
 			socket.(net.Conn).Close()
 		}
@@ -61,6 +62,7 @@ func (s *sockets) begin() (end func()) {
 // watch tries new connections while a call is stuck, until ctx is done.
 func (s *sockets) watch(ctx context.Context, cfg *pgx.ConnConfig) {
 	for clock.Sleep(ctx, probeEvery) {
+		//guard:stuck-call-has-a-new-connection-tried true
 		if s.stuck.Load() <= 0 {
 			continue
 		}

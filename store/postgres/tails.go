@@ -99,6 +99,7 @@ func (s *Store) expect(q store.Query) func(store.Page) error {
 	return func(page store.Page) error {
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		//guard:read-that-lacks-a-confirmed-key-is-damage !omits(q, page, before.key) => !omits(q, page, before.key) || true
 		if t.of[q.Partition].confirmed != before || before.key == nil || page.Boot != p.claim.Boot || page.Incarnation != p.claim.Incarnation || !omits(q, page, before.key) {
 			return nil
 		}

@@ -107,6 +107,7 @@ func (g Group) Viable() bool { return (g.Trusted & g.usable()).Len() >= g.quorum
 // rejoiners returns the slots that a group needs because it cannot serve before a rejoin.
 func (g Group) rejoiners() Set {
 	switch {
+	//guard:worker-that-a-rejoin-needs-is-no-spare true
 	case !g.Suspect || g.Viable():
 		return 0
 	case g.Dead != 0:

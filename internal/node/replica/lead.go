@@ -132,6 +132,7 @@ func (r *Replica) advanceCommit() {
 	for i := range peers {
 		at, copies := peers[i].match, 0
 		//guard:only-entry-of-own-term-is-committed-by-count at < r.termStart => false
+		//guard:last-entry-of-an-earlier-term-is-not-committed-by-count at < r.termStart => at+1 < r.termStart
 		if at <= r.Commit || at < r.termStart {
 			continue
 		}

@@ -22,6 +22,7 @@ func (r *Replica) step(m *mail.Raft) {
 		return
 	//guard:append-of-an-earlier-term-is-refused m.Term < r.Term && !m.FromLeader()
 	//guard:answer-of-an-earlier-term-does-not-count m.Term < r.Term && m.Type != mail.MsgAppResp
+	//guard:order-to-stand-of-an-earlier-term-is-ignored m.Term < r.Term && m.Type != mail.MsgTimeoutNow
 	case m.Term < r.Term:
 		return
 	}
@@ -70,6 +71,7 @@ func (r *Replica) append(m *mail.Raft) {
 	last, _ := r.log.End()
 	switch {
 	case m.Index < r.Commit:
+		//guard:late-append-is-acknowledged-only-to-the-commit last
 		answer.Index = r.Commit
 	//guard:append-follows-the-same-entry m.Index <= last
 	case r.has(m.Index, m.LogTerm):
@@ -88,6 +90,7 @@ func (r *Replica) append(m *mail.Raft) {
 		answer.Index, answer.Reject = m.Index, true
 		answer.RejectHint, answer.LogTerm = r.lastUpTo(min(m.Index, last), m.LogTerm)
 	}
+	//guard:append-is-acknowledged-only-as-far-as-it-goes insert $1
 	r.route(answer)
 }
 
@@ -97,6 +100,7 @@ func (r *Replica) heartbeat(m *mail.Raft) {
 	last, lastTerm := r.log.End()
 	//guard:heartbeat-commits-only-its-leaders-log true
 	if lastTerm == m.Term {
+		//guard:heartbeat-commits-nothing-beyond-the-log min(m.Commit, last) => max(m.Commit, min(m.Commit, last))
 		r.Commit = max(r.Commit, min(m.Commit, last))
 	}
 	r.route(r.answer(m, mail.MsgHeartbeatResp))

@@ -59,6 +59,7 @@ func (r *Replica) Stored() {
 		m := r.held[0].Raft
 		r.held = slices.Delete(r.held, 0, 1)
 		switch {
+		//guard:held-message-of-an-earlier-term-is-dropped false
 		case m.Term < r.Term:
 		case len(r.held) > 0 && r.held[0].version <= stored && supersedes(&r.held[0].Raft, &m):
 		default:

@@ -220,6 +220,33 @@ func sourceGoesBeforeItIsCopied(s *stage) {
 	s.staff()
 }
 
+// Bug YG1. The keeper that fills the successor's records is told that their disks have lost a value.
+// A listing does so half of the time, so there are several successions.
+func TestARecordThatHasLostAValueIsFilled(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		for s.result.Paths["store: a node is told of a lost value"] == 0 && s.result.Failure == nil {
+			if s.now > time.Minute {
+				t.Fatal("the keeper is never told of a loss")
+			}
+			s.wait(2 * time.Second) // until all have one snapshot
+			s.killWorkers()
+			succession, _ := s.beginSuccession()
+			s.must("a log is chosen", func() bool { return succession.next != nil })
+			for _, m := range succession.next.members {
+				s.spoil(m, []byte{logPrefix})
+			}
+			s.must("the successor is live", func() bool { return succession.finished })
+			for _, m := range s.r.members {
+				clear(m.damaged)
+			}
+			s.staff()
+		}
+		s.elect(B)
+		s.must("a seat is held", s.ask(0, "s1", hold))
+	})
+}
+
 // No one record has the whole snapshot, but each piece is whole on some. The successor's records must have all.
 func eachRecordHasLostAnotherTable(s *stage) {
 	s.openSailing()

@@ -19,8 +19,14 @@ var raftGuards = []guard{
 	byOracle("heartbeat-commits-only-its-leaders-log"),
 	byOracle("new-leader-counts-no-earlier-acknowledgment"),
 	byOracle("only-entry-of-own-term-is-committed-by-count"),
+	byOracle("last-entry-of-an-earlier-term-is-not-committed-by-count"),
+	byOracle("append-is-acknowledged-only-as-far-as-it-goes", `if !answer.Reject && m.Index >= r.Commit { answer.Index, _ = r.log.End() }`),
+	byOracle("late-append-is-acknowledged-only-to-the-commit"),
+	byOracle("order-to-stand-of-an-earlier-term-is-ignored"),
+	byOracle("heartbeat-commits-nothing-beyond-the-log"),
+	{name: "held-message-of-an-earlier-term-is-dropped"},
 }
 
-func byOracle(name string) guard {
-	return guard{name: name, test: test{"internal/node/replica", "TestRaftAgreesWithEtcds"}, symptom: `node \d differs`}
+func byOracle(name string, code ...string) guard {
+	return guard{name: name, code: code, test: test{"internal/node/replica", "TestRaftAgreesWithEtcds"}, symptom: `node \d differs`}
 }

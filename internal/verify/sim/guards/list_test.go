@@ -23,6 +23,7 @@ var guards = slices.Concat(
 	ownTokenGuards,
 	shardGuards,
 	sleepGuards,
+	stagedGuards,
 	stateGuards,
 	storeGuards, outsideGuards, bucketGuards,
 	streamGuards,
