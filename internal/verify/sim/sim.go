@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
@@ -84,6 +85,8 @@ type Options struct {
 	Stalls bool
 	// Strain has full launchers, departed shards and lasting faults beside a real catalog: see strain.go.
 	Strain bool
+
+	events *atomic.Int64 // counts the run's, for another goroutine to watch, if not nil
 }
 
 // A world is one run.
@@ -96,6 +99,7 @@ type world struct {
 	ignore   []Check
 	result   Result
 	steps    int
+	events   *atomic.Int64 // see Options
 	over     chan struct{} // closed at the end, for the blocking code that still waits
 	pools    []*task.Pool  // likewise stopped
 	messages int           // that workers have sent
@@ -198,7 +202,7 @@ func Run(seed uint64, opt Options) Result {
 		p.withStrain(d)
 	}
 	w := newWorld(d, p, opt)
-	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
+	w.leaps, w.successions, w.zones, w.events = opt.Leaps, opt.Successions, opt.Zones, opt.events
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
@@ -450,6 +454,9 @@ func (w *world) await(limit time.Duration, ops []*operation) {
 // runFor lets time pass, and reports whether it stopped because done was true.
 func (w *world) runFor(d time.Duration, done func() bool) bool {
 	for limit := w.now + d; done == nil || !done(); w.steps++ {
+		if w.events != nil {
+			w.events.Add(1)
+		}
 		if w.steps == maxEvents {
 			w.fail(Liveness, "still busy after %d events", maxEvents)
 		}

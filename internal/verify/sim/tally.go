@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 )
@@ -72,9 +73,7 @@ func Sweep(ctx context.Context, seeds Range, goroutines int, opt Options, each f
 	for range goroutines {
 		wg.Go(func() {
 			for seed := range queue {
-				stuck := time.AfterFunc(5*time.Minute, func() { panic(fmt.Sprintf("seed %d never ends its turn", seed)) })
-				r := Run(seed, opt)
-				stuck.Stop()
+				r := runWatched(seed, opt)
 				mu.Lock()
 				t.add(seed, r)
 				each(seed, r)
@@ -89,6 +88,35 @@ func Sweep(ctx context.Context, seeds Range, goroutines int, opt Options, each f
 	wg.Wait()
 	t.Ranges = []Range{{seeds.First, t.Seeds}}
 	return t
+}
+
+// runWatched is Run, but panics if one event never ends. A run that is only slow, as on crowded cores, may take any time.
+func runWatched(seed uint64, opt Options) Result {
+	opt.events = new(atomic.Int64)
+	done := make(chan struct{})
+	defer close(done)
+	go func() {
+		if hangs(opt.events, done) {
+			panic(fmt.Sprintf("seed %d never ends its turn", seed))
+		}
+	}()
+	return Run(seed, opt)
+}
+
+// hangs reports whether a count stands still for five minutes before done is closed. It
+// looks once a second, so that a pause of the whole machine counts for only one.
+func hangs(count *atomic.Int64, done <-chan struct{}) bool {
+	for seen, still := int64(0), time.Duration(0); still < 5*time.Minute; still += time.Second {
+		select {
+		case <-done:
+			return false
+		case <-time.After(time.Second):
+		}
+		if n := count.Load(); n != seen {
+			seen, still = n, 0
+		}
+	}
+	return true
 }
 
 func (t *Tally) add(seed uint64, r Result) {
