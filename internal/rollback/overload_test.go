@@ -1,9 +1,12 @@
 package rollback
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // busyShards gives a large cluster so many shards, with the same nine chiefs. Each has a call every 5 ms.
@@ -158,12 +161,12 @@ func TestAChiefThatPausesInAnOverloadIsKept(t *testing.T) {
 	}
 }
 
-// criticalCalls has one come every 10 ms for a time, and returns the longest that any has waited.
-func (w *world) criticalCalls(d time.Duration) (longest time.Duration) {
+// longestWait has a call come every 10 ms for a time, and returns the longest that any has waited.
+func (w *world) longestWait(d time.Duration, admit func() func() bool) (longest time.Duration) {
 	const every = 10 * ms
 	var waiting []func() bool
 	for range d / every {
-		waiting, w.inputs = append(waiting, w.admitCritical()), nil // it is never resumed
+		waiting, w.inputs = append(waiting, admit()), nil // it is never resumed
 		w.pass(every)
 		waiting = slices.DeleteFunc(waiting, func(isClear func() bool) bool { return isClear() })
 		longest = max(longest, every*time.Duration(len(waiting)))
@@ -184,7 +187,7 @@ func TestCriticalCallsGoOnWhenAZoneFallsSilent(t *testing.T) {
 			}
 		}
 		w.pass(3 * Late)
-		if wait := w.criticalCalls(3 * time.Second); wait > 2*canvass.patience {
+		if wait := w.longestWait(3*time.Second, w.admitCritical); wait > 2*canvass.patience {
 			t.Errorf("among %d machines a call waits %v", machines, wait)
 		}
 	}
@@ -199,7 +202,7 @@ func TestASlowNetworkLeavesTimeForAnElection(t *testing.T) {
 	}
 	w.staysBusy()
 	w.pass(time.Second)
-	if wait := w.criticalCalls(2 * time.Second); wait > maxYield+Late {
+	if wait := w.longestWait(2*time.Second, w.admitCritical); wait > maxYield+Late {
 		t.Errorf("a call waits %v", wait)
 	}
 }
@@ -228,4 +231,28 @@ func TestTheDebtOfTheLargestCanvassesIsKept(t *testing.T) {
 			t.Errorf("%d canvasses of %v make a debt of %v", canvassBurst, next, debt)
 		}
 	}
+}
+
+// What is left of WF2. Until the chief has asked to be replaced, calls wait out its pauses, and a write takes several.
+func TestAChiefThatBeginsToPauseWithItsZoneIsSoonLeft(t *testing.T) {
+	waitIf := func(chiefPauses bool) time.Duration {
+		w := newLargeWorld(t, 14)
+		w.staysBusy()
+		w.pass(time.Second)
+		for i, m := range w.machines {
+			if i%3 == 0 && (chiefPauses || m != w.chief()) {
+				m.pause = Longest - Late
+			}
+		}
+		w.pass(2 * time.Second) // two pauses, each of them twice as long as a shard's patience
+		return w.longestWait(3*time.Second, w.admit)
+	}
+	if wait := waitIf(false); wait > 2*Late {
+		t.Fatalf("beside a chief that is well, a call waits %v", wait)
+	}
+	var err error
+	if wait := waitIf(true); wait > 2*Late {
+		err = fmt.Errorf("a call waits %v for the chief", wait)
+	}
+	knownissue.Expect(t, "WF2", "for the chief", err)
 }

@@ -28,4 +28,5 @@ On real processes, with three routes on three cores, these were the longest gaps
 
 **Cost.** A call that has outlasted two leaders waits for one more read, and a timer that has outlasted one waits for one more commit. A harmless call or timer can be delayed like a fatal one, if leaders keep dying just as they get it.
 
-**Tests.** `sim.TestACallThatHangsOrEndsItsWorkerStopsNoOther` and `sim.TestATimerThatHangsOrEndsItsWorkerStopsNoCall`. `sim.TestManyDifferentCallsThatHangStopNoOther` is expected to fail.
+**Tests.** `sim.TestACallThatHangsOrEndsItsWorkerStopsNoOther` and `sim.TestATimerThatHangsOrEndsItsWorkerStopsNoCall`. `sim.TestManyDifferentCallsThatHangStopNoOther` and `sim.TestACallThatHangsNeverHoldsUpAnother` are expected to fail.
+The first two [fail with one set of dice in five](k280-tests-that-pass-by-their-seeds.md).

@@ -16,4 +16,5 @@ That takes it five such pauses, so calls are still slow for the first five secon
 
 A shard used to leave such a chief after 400 ms. To do so again would bring back [the scattering](qo4-many-machines-on-four-cores.md) that stopped an overloaded cluster.
 
-**Test.** `rollback.TestAChiefThatKeepsPausingWithItsZoneTakesNoCensus`.
+**Tests.** `rollback.TestAChiefThatKeepsPausingWithItsZoneTakesNoCensus` has the fix. `TestAChiefThatBeginsToPauseWithItsZoneIsSoonLeft` is expected to fail.
+Two to five seconds after the pauses begin, a call there waits up to 1.5 s. If the chief alone is spared them, none waits over 200 ms.

@@ -43,7 +43,11 @@ func (s *service) sendErrand(body string) {
 
 // besideFatal has trouble begin, and demands that the writes of the next 20 s are each answered in time. No caller gives up.
 func besideFatal(t *testing.T, hangs bool, mostEnds int, trouble func(*service)) error {
-	return fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 4, errands: true}.play(t, func(s *service) {
+	return besideFatalFor(t, 4, hangs, mostEnds, trouble)
+}
+
+func besideFatalFor(t *testing.T, seeds uint64, hangs bool, mostEnds int, trouble func(*service)) error {
+	return fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: seeds, errands: true}.play(t, func(s *service) {
 		m := &deadly{s: s, hangs: hangs}
 		s.program = programOf(m)
 		s.killWorkers()
@@ -90,6 +94,13 @@ func TestATimerThatHangsOrEndsItsWorkerStopsNoCall(t *testing.T) {
 			t.Errorf("if it hangs is %t: %v", hangs, err)
 		}
 	}
+}
+
+// What is left of K121 for one call. In about one run of 25, a gateway tries a harmless call twice just as the other
+// tries the fatal one, and bars it. So TestACallThatHangsOrEndsItsWorkerStopsNoOther fails with some dice too.
+func TestACallThatHangsNeverHoldsUpAnother(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, "K121", "another write has no answer", besideFatalFor(t, 500, true, 16, func(s *service) { s.sendErrand("fatal") }))
 }
 
 func TestManyDifferentCallsThatHangStopNoOther(t *testing.T) {
