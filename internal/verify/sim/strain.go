@@ -70,9 +70,8 @@ func (w *world) squeeze() {
 		fits, all = fits+majority+b.each, all+2*majority-1
 	}
 	room := max(pick(w.dice, fits, fits, fits+w.IntN(max(all-fits, 1)), w.IntN(fits)), group.MaxNodes)
-	if b.once > 0 { // or all the workers may be the last to know of some write, and stay: see docs/limitations.md
-		room = max(room, fits)
-	}
+	// All the workers may then be the last to know of some write, and stay. Under a hard limit, that is bug ZL1.
+	w.ownLaunchers = b.once > 0 && room < fits
 	w.say("FAULT", "the launchers have room for %d workers, and %d would do", room, fits)
 	w.mostWorkers = room
 	for len(w.workers) > room {
