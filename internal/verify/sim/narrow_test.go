@@ -91,7 +91,7 @@ func TestNoWriteIsEverLateBesideAMachineThatLosesLongPackets(t *testing.T) {
 		t.Skip("it may take hundreds of seeds")
 	}
 	t.Parallel()
-	const first, most = 102, 2000
+	const first, most = 732, 2000
 	var err error
 	for seed := uint64(first); err == nil && seed < first+most; seed++ {
 		if err = besideABadMachine(t, seed, false, losesLong); err != nil {
