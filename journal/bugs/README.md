@@ -77,6 +77,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [ZM2](zm2-a-starved-cluster-recovers-late.md) A cluster that is short of processor time recovers late
 - [QO4](qo4-many-machines-on-four-cores.md) On too few cores, 160 machines stop serving (fixed in part)
 - [WF2](wf2-a-chief-that-paused-with-its-zone.md) A chief that keeps pausing with its zone is left late
+- [K280](k280-tests-that-pass-by-their-seeds.md) The tests of K121 pass by their seeds
 
 ## Fixed: lost data and wrong answers
 
@@ -398,6 +399,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [F10](f10-the-simulators-tests-outran-gos-limit.md) The simulator's tests together outran Go's limit on a package
 - [F13](f13-an-answer-before-its-request.md) The chaos tests sometimes failed together, with a data race
 - [T4](t4-guards-uncaught.md) With O1's fix two guards were no longer caught
+- [K283](k283-a-slow-seed-passed-for-a-hung-one.md) A slow seed passed for a hung one
+- [K284](k284-what-the-outside-stores-tests-missed.md) What the tests of the outside stores missed (fixed in part)
+- [K285](k285-planted-bugs-had-no-guards.md) Bugs that the seeds missed had no guards
+- [K286](k286-tests-that-were-loosened.md) Tests that were loosened
 
 ## Fixed since `6a125c19`
 
