@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
@@ -280,7 +281,8 @@ func TestADeadMachineThatIsDrainedLeavesNoRecordInTheBucket(t *testing.T) {
 	machines := s.foundAll()
 	c := machines[0]
 	check(t, c.WaitReady(deadline(t)))
-	check(t, s.join(5, c).WaitReady(deadline(t)))
+	joined := s.join(5, c)
+	check(t, joined.WaitReady(deadline(t)))
 	c.awaitMachine(s.host(5), admin.MachineUp)
 	c.allSettled()
 	hasData := func() bool { return len(must(filepath.Glob(filepath.Join(server.Dir, "p/store-4/data/*")))) > 0 }
@@ -289,6 +291,9 @@ func TestADeadMachineThatIsDrainedLeavesNoRecordInTheBucket(t *testing.T) {
 	}
 	succeeds(t, "", "drain", s.host(4), "--admin", c.Admin)
 	eventually(t, "its objects are erased", func() bool { return !hasData() })
+
+	killAll(append(machines[:4], joined)) // bug CD2
+	succeeds(t, "Restored in place", "restore", "--in-place", "--data", joined.Dir, "--cluster-id", must(datadir.ReadCard(c.Dir)).Cluster)
 }
 
 // Bug K204. The bucket loses only what it is sent from just before a sale, which as a rule spans no count.

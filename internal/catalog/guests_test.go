@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"errors"
+	"math"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug K142.
@@ -38,4 +41,20 @@ func TestAGuestIsHeardOnlyAsItself(t *testing.T) {
 			t.Errorf("%s is heard: %t", name, heard)
 		}
 	}
+}
+
+// Bugs CD1 and CD3. The calls are allowed ones, and a field of each is not what the library would send.
+func TestAGuestStopsNoGroup(t *testing.T) {
+	const cluster = "abcdefghijklmnopqrst"
+	heard := func(r mail.Request) error {
+		if r.GroupClient = "guest-c1"; HearsGuest(cluster)("slot-1-1", mail.Encode(&r)) {
+			return errors.New("it is taken at its word")
+		}
+		return nil
+	}
+	var unseen mail.Request
+	unseen.Group, unseen.Verb, unseen.Committed.LogIndex = 7, mail.Read, math.MaxInt32
+	knownissue.Expect(t, "CD1", "at its word", heard(unseen))
+	last := state.Command{Scope: scope, ID: "id", Body: creation{crews: 1, databases: 1, after: math.MaxUint32}.encode()}
+	knownissue.Expect(t, "CD3", "at its word", heard(mail.Request{Group: group.CatalogOf(cluster).ID, Verb: mail.Write, Command: last}))
 }

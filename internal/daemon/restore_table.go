@@ -34,7 +34,7 @@ func (m *machine) checkNoTableIsBehind(ctx context.Context, stores []shard.Confi
 		return err
 	}
 	err = eachStore(ctx, stores, func(ctx context.Context, cfg shard.Config) error {
-		if !cfg.NeverGoesBack() {
+		if !cfg.NeverGoesBack() || cfg.Host == "" { // a shard that is gone never serves again, and its objects are erased
 			return nil
 		}
 		st, err := shard.View(ctx, cfg)

@@ -57,6 +57,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
 - [K139](k139-old-calls-crowd-out-recent-ones.md) Calls on old bookings have those on new sailings refused
 - [A250](a250-a-silent-machine.md) One machine that is silent slows every write
+- [CD1, CD3](cd1-a-guest-is-taken-at-its-word.md) A hostile library client can stop routes
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files (partly open)
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s
@@ -923,3 +924,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BC9](bc9-alarms-took-every-place.md) Routes with alarms took every place
 - [BC12](bc12-homes-and-legs-waited-for-each-other.md) Homes and their legs' routes waited for each other's places
 - [K280](k280-stories-of-sleep-passed-by-luck.md) Stories of sleep passed by their seeds' luck, and a timer hid an outage
+- [CD2](cd2-an-erased-shard-counted-as-behind.md) After a drain, a cluster in a bucket could not be restored in place
+- [CD4](cd4-another-clusters-series-was-pruned.md) `backup --every` pruned another cluster's series before it refused it
+- [CF3](cf3-two-waits-outlasted-the-launcher.md) Beside many silent machines, no worker started

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 )
 
 const (
@@ -64,7 +65,7 @@ func repeat(ctx context.Context, data string, series place, o Options, taken fun
 		case <-ctx.Done():
 		}
 	}
-	chores.Go(func() { keepPruning(ctx, series, o, tried, report) })
+	chores.Go(func() { keepPruning(ctx, data, series, o, tried, report) })
 	chores.Go(func() {
 		for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = scrubEvery {
 			scrub(ctx, series, o.limiter(), report)
@@ -124,16 +125,35 @@ func repeat(ctx context.Context, data string, series place, o Options, taken fun
 }
 
 // keepPruning prunes four times in o.Keep, and at least every hour. Each time may rewrite a full copy.
-func keepPruning(ctx context.Context, series place, o Options, tried <-chan time.Time, report func(error)) {
+func keepPruning(ctx context.Context, data string, series place, o Options, tried <-chan time.Time, report func(error)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case lastAdded := <-tried:
+			if !isSeriesOf(ctx, data, series) { // the try may have failed before it could tell
+				continue
+			}
 			if _, err := pruneWatched(ctx, series, o, time.Since(lastAdded)); err != nil && ctx.Err() == nil {
 				report(fmt.Errorf("prune the series: %w", err))
 			}
 		}
 		clock.Sleep(ctx, min(o.Keep/4, time.Hour))
 	}
+}
+
+// isSeriesOf reports whether the latest manifest that can be read is of a data folder's cluster.
+func isSeriesOf(ctx context.Context, data string, series place) (is bool) {
+	card, _ := datadir.ReadCard(data) // the tries report a failure, of this and of the series
+	series.visit(ctx, func(_ context.Context, series place) error {
+		all, err := list(series)
+		for _, b := range slices.Backward(all) {
+			if m, err := b.Manifest(); err == nil {
+				is = m.Cluster == card.Cluster
+				break
+			}
+		}
+		return err
+	})
+	return is
 }

@@ -48,6 +48,29 @@ func TestASeriesWhoseBackupsFailIsPruned(t *testing.T) {
 	}
 }
 
+// Bug CD4. A try has failed before it has looked at the series.
+func TestAnotherClustersSeriesIsNotPruned(t *testing.T) {
+	t.Parallel()
+	b, data := newBench(t), t.TempDir()
+	b.add()
+	b.add(0)
+	folder := golden.Must(datadir.Lock(data))
+	defer folder.Unlock()
+	must(t, folder.WriteCard(datadir.Card{Cluster: "another"}))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	tried := make(chan time.Time)
+	go func() {
+		defer stop()
+		tried <- time.Now()
+		tried <- time.Now() // which is taken once the first has been dealt with
+	}()
+	keepPruning(ctx, data, golden.Must(locate(ctx, b.series)), Options{}, tried, func(err error) { t.Error(err) })
+	if _, err := os.Stat(b.dir(0)); err != nil {
+		t.Errorf("its first backup is gone: %v", err)
+	}
+}
+
 func TestAnOutageThatIsWatchedAgesTheBackups(t *testing.T) {
 	const day = 24 * time.Hour
 	c := calendar{keep: 7 * day, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}

@@ -31,7 +31,7 @@ func (r reading) runsOn(earlier reading) bool {
 	return (r.wall.Sub(earlier.wall) - r.at.Sub(earlier.at)).Abs() < tolerance
 }
 
-// aheadOfAll returns by how much a clock that the chiefs vouch for is ahead of most machines', as ahead does.
+// aheadOfAll returns by how much this clock is ahead of most machines', as ahead does.
 func (c Checker) aheadOfAll(ctx context.Context, j jury) time.Duration {
 	now := reading{c.Now().Round(0), time.Now()}
 	if passed := c.past.passed.Load(); len(j.Bystanders) == 0 || passed != nil && now.runsOn(*passed) {

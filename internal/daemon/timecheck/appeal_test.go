@@ -121,3 +121,25 @@ func TestOneWrongClockOfThreeKeepsNoWorkerFromStarting(t *testing.T) {
 	}
 	knownissue.Expect(t, "CA5", "is refused", stopped)
 }
+
+// Bug CF3. After a power cut, the seeds are back, and the gateways' machines and a launcher's are silent.
+func TestSilentMachinesCostAVerdictOnlyOneWait(t *testing.T) {
+	t.Parallel()
+	w := newTown(t, 12, func(i int) (string, topology.Roles) {
+		if 5 <= i && i < 11 {
+			return "", topology.Roles{Gateways: 1}
+		}
+		return seedsAndLaunchers(i)
+	})
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	defer silent.Close()
+	for i := 5; i < 12; i++ {
+		w.machines[i].Control = silent.Listener.Addr().String()
+	}
+	for range 5 { // a busy machine may be late once, but two waits never end in time
+		if began := time.Now(); w.vouchesFor(0) && time.Since(began) < 2*askTimeout {
+			return
+		}
+	}
+	t.Error("each verdict comes after the launcher has given up")
+}

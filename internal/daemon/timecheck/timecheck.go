@@ -93,10 +93,12 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 }
 
 func (c Checker) aheadOfJury(ctx context.Context, j jury) (time.Duration, error) {
+	ofAll := make(chan time.Duration, 1) // at the same time, since a launcher does not wait for two rounds of silence
+	go func() { ofAll <- c.aheadOfAll(ctx, j) }()
 	ahead, err := c.aheadOfChiefs(ctx, j)
 	//guard:chiefs-do-not-vouch-for-each-others-leap false
 	if ahead == 0 && err == nil {
-		ahead = c.aheadOfAll(ctx, j)
+		ahead = <-ofAll
 	}
 	return ahead, err
 }
