@@ -273,11 +273,15 @@ func (c cluster) init(flags ...string) (string, error) {
 	return command(c.t, nil, args...)
 }
 
-// found founds a machine's cluster, as soon as enough of it is up.
+// found founds a machine's cluster, as soon as enough of it is up. Machines that keep no landmark cannot show that they are
+// an origin's own, so for those it gives its word once that is asked for.
 func (c cluster) found(flags ...string) {
 	c.t.Helper()
 	eventually(c.t, "the cluster is founded", func() bool {
-		_, err := c.init(flags...)
+		out, err := c.init(flags...)
+		if err != nil && c.StateHome == "" && strings.Contains(out, "has not shown by its landmark") {
+			_, err = c.init("--replace", must(datadir.ReadCard(c.Dir)).Origin.Cluster)
+		}
 		return err == nil
 	})
 }

@@ -165,7 +165,7 @@ func TestARestoreInPlaceKeepsTheRetentionWithoutAListOfMachines(t *testing.T) {
 	c := machines[0]
 	check(t, c.WaitReady(deadline(t)))
 	eventually(t, "the landmark has the retention", func() bool {
-		return slices.ContainsFunc(datadir.LandmarksIn(datadir.Landmarks(c.Dir)), func(l datadir.Found) bool { return l.Path == c.Dir && l.Memo().Retention != 0 })
+		return slices.ContainsFunc(datadir.LandmarksIn(datadir.Landmarks(c.Dir)), func(l datadir.Found) bool { return l.Path == c.Dir && l.Memo(l.Cluster).Retention != 0 })
 	})
 	killAll(machines)
 	restore := c.inPlace("--cluster", s.file(), "--machine", s.host(0), "--cluster-id", c.id())

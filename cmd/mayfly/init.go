@@ -41,9 +41,9 @@ With an s3:// store it first races conditional writes there, and refuses a serve
 that fails. Each machine with a shard does so too, before its first start.
 
 After a restore it fails while it finds the old cluster, unless it is given
---trial. Unless the new cluster has taken the place of every old machine, it also
-needs --replace with the old cluster's ID, as your word that they are off. On a
-lone machine it is "mayfly up" that checks, and --data keeps those flags for it.
+--trial. Unless every old machine is up in the new cluster, with its landmark, it
+also needs --replace with the old cluster's ID, as your word that they are off. On
+a lone machine it is "mayfly up" that checks, and --data keeps those flags for it.
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly init --data data\n  mayfly init --admin store1:8081",
 		Args:    cobra.NoArgs,

@@ -233,7 +233,7 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	m.memos = memos
 	cfg := instance.Config{
 		Self: self, List: cache.Get().List, Control: control, Tokenless: tokenless, Key: m.links.control.Token, Last: m.lastInstance,
-		OriginControls: card.OriginControls, OriginUnplaced: card.OriginUnplaced, Trace: m.tracer(card.OriginLandmarks), Restoring: m.restorer.isBusy,
+		OriginControls: m.originControls(card, at(self, 0)), OriginUnplaced: card.OriginUnplaced, Trace: m.tracer(card.OriginLandmarks), Restoring: m.restorer.isBusy,
 		Draw: func(l members.List) topology.Topology {
 			t := topology.Of(cache.Get().Edits.On(l), self)
 			t.Locate(at)

@@ -46,7 +46,7 @@ func (m *machine) tracer(originLandmarks string) func(origin string) instance.Tr
 			isKin := instance.InFamilyOf(origin, c.Cluster, c.Origin.Cluster) || c.Origin.Cluster != "" && l.HasHad(origin) // or restored in its place
 			return (c.Alone || c.BasePort == 0 || c.BasePort != basePort) && (c.Cluster == origin || !c.Trial && isKin)
 		}
-		var ran, mayRun bool
+		var ran, remembers, mayRun bool
 		for _, l := range datadir.LandmarksIn(places...) {
 			running := l.Running()
 			for dir, card := range running {
@@ -57,13 +57,27 @@ func (m *machine) tracer(originLandmarks string) func(origin string) instance.Tr
 			if l.HasHad(origin) {
 				ran, mayRun = ran || l.IsMounted(), mayRun || len(running) > 0
 			}
-			if l.Cluster == origin || l.Path == data && instance.InFamilyOf(origin, l.Cluster, "") {
-				t.Seeds = append(t.Seeds, l.Memo().Seeds...)
+			remembers = remembers || len(l.Memo(origin).Machines) > 0
+			//guard:later-cluster-hides-no-memo l.Clusters() => []string{l.Cluster}
+			for _, cluster := range l.Clusters() {
+				if cluster == origin || l.Path == data && instance.InFamilyOf(origin, cluster, "") {
+					t.Machines = append(t.Machines, l.Memo(cluster).Machines...)
+				}
 			}
 		}
-		t.Stopped = ran && !mayRun
+		t.Stopped, t.Vacated = ran && !mayRun, remembers && !mayRun
 		return t
 	}
+}
+
+// originControls returns an instance.Config.OriginControls. One of several machines that has lost its card
+// knows only that the origin had it, or so it claims. Its landmark must then bear that out, and name the rest.
+func (m *machine) originControls(card datadir.Card, own string) []string {
+	//guard:machine-without-a-card-counts-as-an-old-one false
+	if len(card.OriginControls) == 0 && !card.OriginUnplaced && !m.IsLone() {
+		return []string{own}
+	}
+	return card.OriginControls
 }
 
 // A memoWriter keeps the landmark's datadir.Memo. A restore on this machine then finds a cluster that has moved to others since its backup.
@@ -78,10 +92,8 @@ func (w *memoWriter) write(l members.List) {
 		return
 	}
 	memo := datadir.Memo{Retention: l.Settings[members.LogRetention].Value}
-	for _, m := range l.Machines {
-		if l.IsSeed(m) {
-			memo.Seeds = append(memo.Seeds, w.at(m.Host, 0))
-		}
+	for _, host := range instance.Holders(l) {
+		memo.Machines = append(memo.Machines, w.at(host, 0))
 	}
 	w.copier.CompareAndSwap(nil, new(datadir.Copier))
 	w.copier.Load().Do(w.dir, 0, memo.Write)
@@ -91,7 +103,7 @@ func (w *memoWriter) write(l members.List) {
 func (m *machine) rememberedRetention() time.Duration {
 	for _, l := range datadir.LandmarksIn(datadir.Landmarks(m.Data)) {
 		if l.Path == m.Data && l.Cluster == m.origin.Cluster {
-			return l.Memo().Retention
+			return l.Memo(l.Cluster).Retention
 		}
 	}
 	return 0

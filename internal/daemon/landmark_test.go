@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/instance"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
@@ -60,7 +61,7 @@ func TestALandmarkNamesTheLastSeedsOfItsCluster(t *testing.T) {
 		return members.First([]members.Spec{{Host: host, Roles: topology.Roles{Shards: 5}}}, nil)
 	}
 	names := func(want ...string) {
-		for limit := time.Now().Add(time.Minute); !slices.Equal(m.tracer("")("ours").Seeds, want); time.Sleep(time.Millisecond) {
+		for limit := time.Now().Add(time.Minute); !slices.Equal(m.tracer("")("ours").Machines, want); time.Sleep(time.Millisecond) {
 			if time.Now().After(limit) {
 				t.Fatalf("the landmark shows %+v, and not %v", m.tracer("")("ours"), want)
 			}
@@ -82,5 +83,35 @@ func TestALandmarkNamesTheLastSeedsOfItsCluster(t *testing.T) {
 	}
 	if !m.tracer("")("ours").Stopped || m.tracer("")("another").Stopped {
 		t.Error("the landmark does not tell which cluster has stopped here")
+	}
+
+	t.Log("bug CF5: a trial has run at the path since, and before it a release that wrote no memo")
+	golden.Must(0, errors.Join(m.folder.LeaveLandmark("older"), m.folder.LeaveLandmark("trial")))
+	if trace := m.tracer("")("ours"); !trace.Vacated || !slices.Equal(trace.Machines, []string{"later:14000"}) {
+		t.Errorf("the trial hides the move: %+v", trace)
+	}
+	if m.tracer("")("older").Vacated {
+		t.Error("a machine that remembers no others vouches for them")
+	}
+}
+
+// Bug CF2.
+func TestEveryMachineWithAShardIsRemembered(t *testing.T) {
+	var specs []members.Spec
+	for i := range 7 {
+		specs = append(specs, members.Spec{Host: fmt.Sprint("m", i), Roles: topology.Roles{Shards: 1}})
+	}
+	l := members.First(append(specs, members.Spec{Host: "gateway", Roles: topology.Roles{Gateways: 1}}), nil)
+	l.Machines[5].Gone = true
+	if got := instance.Holders(l); !slices.Equal(got, []string{"m0", "m1", "m2", "m3", "m4", "m6"}) {
+		t.Errorf("it remembers %v", got)
+	}
+}
+
+// Bug CF4.
+func TestAMachineWithoutACardMustShowThatTheOriginHadIt(t *testing.T) {
+	m := &machine{Settings: Settings{File: "cluster.toml"}}
+	if got := m.originControls(datadir.Card{}, "own:14000"); !slices.Equal(got, []string{"own:14000"}) {
+		t.Errorf("its founding would ask %v", got)
 	}
 }

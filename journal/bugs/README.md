@@ -19,6 +19,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
+- [CF1, CF2, CF4, CF5](cf1-a-name-passed-for-an-old-machine.md) A name passed for an old machine, and a restore was founded beside its origin
 - [CC6](cc6-a-restore-in-place-shortened-the-retention.md) A restore in place shortened the retention if every seed's folder was lost (partly open)
 - [K216](k216-a-late-bare-deletion.md) A late `DELETE` with no ID and no key takes the next route of its name
 - [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused

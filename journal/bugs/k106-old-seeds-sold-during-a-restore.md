@@ -22,6 +22,7 @@ Such a machine has a new secret as a rule, so the old ones refuse its question, 
 **A single old machine** listens on loopback, at ports that change with each start, so no backup can name them. On the founding's own host, its landmark leads to its folder, even under a new name, and the folder's lock shows that `up` runs.
 That works for 0.3.0 too, which a path in the backup would not. A single machine's trial says so in its card, and holds up no real restore.
 A later reading found [three gaps](we1-a-restore-missed-its-kin.md). A founding now [needs evidence or the operator's word](../decisions/founding-needs-evidence.md).
+The first proof below claimed too much: in [four cases](cf1-a-name-passed-for-an-old-machine.md) the machines' bytes did differ, and the founding did not look at them.
 
 **What is left has no fix.** Each case is one of a pair of runs that look alike to the process which would have to refuse.
 
@@ -29,11 +30,12 @@ A later reading found [three gaps](we1-a-restore-missed-its-kin.md). A founding 
 |---|---|---|
 | The old cluster starts after the founding | Its power is cut, and comes back. Nobody has restored it. | Meanwhile a backup was restored elsewhere, on the operator's word that it was off. It was off, so its disks are the same. No packet of the new cluster has reached it yet. |
 | The operator's word is false | The old machines are gone, and the operator says so. | They sell, where no call of the founding reaches them. |
-| The family lives on, unknown to every machine whose place is taken | The old machines are stopped, and restored by the manual's steps. | Before that, a backup or a copy of their folders was started elsewhere. Or the cluster moved on while they were dead, or they have since lost their landmarks. They have the same bytes as in A, and nothing that they know of answers otherwise. |
+| The family lives on, unknown to every landmark | The old machines are stopped, and restored by the manual's steps, perhaps on new volumes. Each answers, and its landmark names only the others. | Before that, a backup, a copy of their folders or their old volumes were started elsewhere. Or the cluster moved on after their landmarks were last written. Or these machines are clones, landmarks and all, in a network with the same names. They have the same bytes as in A, and all that they name answer as in A. |
 
 In the first, the new cluster could go on calling the old hosts. That shortens B where there is a path, and closes nothing: A must serve within five seconds, and a call can take longer. It would also let a trial that lacked `--trial` stop the real cluster. We did not build it.
+A trial that is itself restored, and then given customers, is of the second kind: the word was `--trial`.
 The third could be refused by asking for the operator's word at every restore, which only makes it the second.
 Only something that both clusters must ask before each sale would tell the runs apart, and a cluster whose machines are all well must serve without any other.
 
 **Tests.** `e2e.TestOldSeedsSellNothingOnceARestoreHasBegun`, `e2e.TestARestoreOnOtherMachinesWaitsUntilTheOldClusterHasStopped`, `e2e.TestARestoreOnOneMachineAsksTheBackupsMachines`, `e2e.TestARestoreNoticesASingleMachineOnItsOwnHost`, `instance.TestAClusterStopsWhileASeedIsRestoredInItsPlace`, `instance.TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster` and `instance.TestATrialIsFoundedBesideTheOldCluster`.
-They replace `instance.TestARestoreOnOtherMachinesStopsTheOldCluster`. For what is left, `instance.TestAnOldClusterThatIsStartedAgainSellsNothingBesideItsRestore` is expected to fail.
+They replace `instance.TestARestoreOnOtherMachinesStopsTheOldCluster`. For what is left, `instance.TestAnOldClusterThatIsStartedAgainSellsNothingBesideItsRestore` and `instance.TestARestoreOnClonesOfTheOldMachinesIsNotFoundedBesideThem` are expected to fail.

@@ -17,6 +17,6 @@ Single machines that are restored from one backup meet among the origin's landma
 
 **Cost.** A restore on other machines needs `--replace`.
 
-**Tests.** In `instance`: `TestOldMachinesThatAnswerDoNotShowThatTheirClusterHasStopped`, `TestTheWordForAnOriginDoesNotCoverARestoreOnItsMachines`, `TestNothingListeningAtTheOldPortsShowsNothing`, `TestARestoreIsNotFoundedBesideOldMachinesThatWait`, `TestARestoreFollowsTheOldClusterToItsNewMachines`, `TestAnOriginAtAnUnknownPortMustBeSeenToHaveStoppedOnEachHost` and `TestASingleOldMachineMustBeSeenToHaveStopped`.
+**Tests.** In `instance`: `TestOldMachinesThatAnswerDoNotShowThatTheirClusterHasStopped`, `TestTheWordForAnOriginDoesNotCoverARestoreOnItsMachines`, `TestNothingListeningAtTheOldPortsShowsNothing`, `TestARestoreIsNotFoundedBesideOldMachinesThatWait`, `TestARestoreFollowsTheOldClusterToItsNewMachines`, `TestEachOldMachineMustShowThatItHasLeftTheOrigin` and `TestASingleOldMachineMustBeSeenToHaveStopped`.
 Also `daemon.TestALandmarkNamesTheLastSeedsOfItsCluster` and `e2e.TestARestoreOfASingleMachineNeedsALandmarkThatShowsItStopped`.
 Tests that restore on other machines now give the word. `spawn` gives it for a single machine that it starts with no place for a landmark.

@@ -10,12 +10,15 @@ All had one form: an answer that shows only that the old cluster is not *here* a
 | Let `--replace` store a refusal on each old machine that answers | A slip in a trial would stop the original for good, and machines that answer are refused anyway. Not built. |
 | **Go on unasked only in the place of every old machine** | Chosen. |
 
-**The rule.** Every machine that the old cluster is known to have had must be one of the new cluster's. That is evidence, since the new `up` holds the port or the folder, and the new cluster serves nothing until all its shards are up.
-Where the port is unknown, a landmark on that host must show the old cluster, on a volume that is still mounted, with nothing running there. Anything less needs the operator's word.
+**The rule.** Every machine that the old cluster is known to have had must be one of the new cluster's. Each must answer that its landmark has the old cluster's list of machines, and that nothing runs where that did. All with shards on those lists are old machines too.
+For a single old machine, a landmark on one of the new hosts must show it, on a volume that is still mounted, with nothing running there. Anything less needs the operator's word.
 Machines are still asked, but only so that they can refuse: one that has the old cluster, awaits another restore of it, or names seeds that do, outweighs the word.
 
-**Cost.** The manual's steps on the same machines need no flag. A restore on other machines needs `--replace`, and so does one of a single machine that kept no landmark. `init` now asks its own machines with shards too, and so takes 4 s longer if one of them is silent.
+**Cost.** The manual's steps on the same machines need no flag. A restore on other machines needs `--replace`, and so does one with a machine that is down, or has no landmark of the old cluster. `init` now asks its own machines with shards too, and so takes 4 s longer if one of them is silent.
 
 **A wrong guess.** At first every machine named the seeds of its list. A restored machine's list is only its file's, so the new cluster's own seeds then counted as old machines, and a single machine's backup could not be restored on several.
+
+**Another.** At first an equal `host:port` was the evidence, "since the new `up` holds the port". [It holds it only in its own network](../bugs/cf1-a-name-passed-for-an-old-machine.md).
+A machine of several need not have its old volume mounted, as a single one must: the chart's restore deletes the volumes, and a lost one is the usual reason to restore.
 
 [K106](../bugs/k106-old-seeds-sold-during-a-restore.md) has what is left, with its proof.

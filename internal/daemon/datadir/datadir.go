@@ -188,12 +188,14 @@ type Folder struct{ dir *os.File }
 
 // Lock takes an existing folder, and changes nothing in it. The kernel lets go
 // when the process ends, so no lock is ever stale.
-func Lock(path string) (*Folder, error) {
+func Lock(path string) (*Folder, error) { return lock(path, syscall.LOCK_EX) }
+
+func lock(path string, how int) (*Folder, error) {
 	dir, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := syscall.Flock(int(dir.Fd()), how|syscall.LOCK_NB); err != nil {
 		dir.Close()
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			err = ErrInUse

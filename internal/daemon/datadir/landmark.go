@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -123,15 +124,26 @@ func (l Found) HasHad(cluster string) bool {
 	return err == nil
 }
 
+// Clusters returns all that have run at the landmark's path.
+func (l Found) Clusters() (clusters []string) {
+	entries, _ := os.ReadDir(l.place)
+	for _, e := range entries {
+		if e.IsDir() {
+			clusters = append(clusters, e.Name())
+		}
+	}
+	return clusters
+}
+
 // A Memo is what a restore needs from the list of machines, which may be lost with the folder.
 type Memo struct {
-	Seeds     []string      `json:"seeds"` // their control addresses
+	Machines  []string      `json:"machines"` // the control addresses of the seeds, and of all others with a shard
 	Retention time.Duration `json:"retention,omitempty"`
 }
 
-// Memo returns the last of the landmark's cluster.
-func (l Found) Memo() (m Memo) {
-	data, _ := os.ReadFile(filepath.Join(l.place, l.Cluster, memoFile))
+// Memo returns the last of a cluster that has run at the landmark's path.
+func (l Found) Memo(cluster string) (m Memo) {
+	data, _ := os.ReadFile(filepath.Join(l.place, filepath.Base(cluster), memoFile))
 	json.Unmarshal(data, &m) // a landmark only adds to what is known
 	return m
 }
@@ -162,9 +174,9 @@ func HoldFamily(landmarks, family string) (release func(), _ error) {
 	return func() {}, nil
 }
 
-// isInUse holds a free folder for a moment, which an `up` that is starting waits out.
+// isInUse holds a free folder for a moment, which an `up` that is starting waits out. Two that look at once share it.
 func isInUse(dir string) bool {
-	folder, err := Lock(dir)
+	folder, err := lock(dir, syscall.LOCK_SH)
 	if err == nil {
 		folder.Unlock()
 	}
@@ -287,18 +299,12 @@ func (l Landmark) renamed() (paths []string) {
 }
 
 // Earlier returns the other clusters that have run at the path.
-func (l Landmark) Earlier() (clusters []string) {
+func (l Landmark) Earlier() []string {
 	place, err := landmarksOf(l.Path)
 	if err != nil || l.Cluster == "" {
 		return nil
 	}
-	entries, _ := os.ReadDir(place)
-	for _, e := range entries {
-		if e.IsDir() && e.Name() != l.Cluster {
-			clusters = append(clusters, e.Name())
-		}
-	}
-	return clusters
+	return slices.DeleteFunc(Found{l, place}.Clusters(), func(cluster string) bool { return cluster == l.Cluster })
 }
 
 // RanUntil returns when the cluster was last seen to run, by the clock of that time, in Unix milliseconds, or 0.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/golden"
@@ -84,5 +85,17 @@ func TestInitFoundsNothingWhereAVolumeShouldBeMounted(t *testing.T) {
 	check(t, os.WriteFile(fstab, []byte("proc /proc proc\n"), 0o600))
 	if point := Unmounted("/proc/data"); point != "" {
 		t.Errorf("%s is mounted", point)
+	}
+}
+
+func TestALookAtAFolderIsNotTakenForItsUse(t *testing.T) {
+	dir := t.TempDir()
+	look, err := lock(dir, syscall.LOCK_SH)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer look.Unlock()
+	if isInUse(dir) {
+		t.Error("two machines that share their landmarks would each refuse a founding")
 	}
 }

@@ -27,7 +27,7 @@ func TestFormatOfQuestions(t *testing.T) {
 	golden.JSON[State]().Pin(g, "the answer of one that has supplanted a cluster", State{Cluster: "cluster", Supplanted: "original"})
 	golden.JSON[State]().Pin(g, "the answer of one that has had several clusters", State{Former: "third", Earlier: "first second"})
 	golden.JSON[service]().Pin(g, "the answer to a restored cluster", service{Cluster: "cluster", Origin: "original"})
-	golden.JSON[service]().Pin(g, "such an answer with a trace", service{Trace: Trace{Running: "cluster", Dir: "/data", Stopped: true, Seeds: []string{"host-1:12000"}}})
+	golden.JSON[service]().Pin(g, "such an answer with a trace", service{Trace: Trace{Running: "cluster", Dir: "/data", Stopped: true, Vacated: true, Machines: []string{"host-1:12000"}}})
 	golden.JSON[State]().Pin(g, "the answer of one that is being restored", State{Restoring: true})
 	golden.JSON[State]().Pin(g, "the answer of one that misses a volume", State{Unmounted: "/var/lib/mayfly"})
 }

@@ -193,7 +193,7 @@ func TestARestoreInPlaceGoesOnFromTheListOfAnyMachine(t *testing.T) {
 		b.origin = stamp.Origin{Cluster: "original"}
 	}
 	bootAll(t, boxes[:6], boxes[:6])
-	eventually(t, boxes[0].found)
+	boxes[0].founds(Order{Replaces: []string{"original"}}) // m6 is down
 	if !boxes[0].member.Load().List().Has("m6") {
 		t.Error("the new cluster lacks the machine that had joined")
 	}

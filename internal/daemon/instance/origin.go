@@ -13,11 +13,12 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 // A restored cluster never hears its origin, so both would sell the same seats. That nothing is heard of the origin shows nothing: it may
-// have moved, or be about to start. So a founding needs the operator's word, unless the new cluster has taken the place of every old machine.
-// No word outweighs a machine that still has the origin.
+// have moved, or be about to start. Nor does a name, which another network may have too. So a founding needs the operator's word,
+// unless every old machine is one of the new cluster's, and its landmark says so. No word outweighs a machine that still has the origin.
 
 // An Order is what an operator says with `mayfly init`.
 type Order struct {
@@ -60,8 +61,10 @@ type Trace struct {
 	Dir     string `json:"dir,omitempty"`
 	// Stopped says that the origin has run on this host, and that nothing runs where it did.
 	Stopped bool `json:"stopped,omitempty"`
-	// Seeds has the control addresses of the last seeds that were heard of.
-	Seeds []string `json:"seeds,omitempty"`
+	// Vacated says that this host was one of the origin's several, that it remembers the others, and that nothing runs where it did.
+	Vacated bool `json:"vacated,omitempty"`
+	// Machines has the control addresses of the last that were heard of: see Holders.
+	Machines []string `json:"machines,omitempty"`
 }
 
 // A service is all that a machine tells one that is not on its list. It has no instance, which would let that in.
@@ -91,13 +94,24 @@ func (m *Member) service(origin string) (s service) {
 	if !InFamilyOf(origin, own.Cluster, own.Origin.Cluster) || m.kept.Revision == 0 { // such a list is only its file's
 		return s
 	}
-	for _, other := range m.kept.Machines { // without the edits of its file, which may put new hosts in the place of old ones
-		//guard:old-machine-names-its-seeds m.kept.IsSeed(other) => false
-		if m.kept.IsSeed(other) && other.Host != m.cfg.Self {
-			s.Seeds = append(s.Seeds, m.cfg.Locate(other.Host).Control)
+	for _, host := range Holders(m.kept) { // without the edits of its file, which may put new hosts in the place of old ones
+		//guard:old-machine-names-its-seeds false
+		if host != m.cfg.Self {
+			s.Machines = append(s.Machines, m.cfg.Locate(host).Control)
 		}
 	}
 	return s
+}
+
+// Holders returns the hosts on which a cluster could go on without the rest: its seeds, and any other with a shard.
+func Holders(l members.List) (hosts []string) {
+	for _, m := range l.Machines {
+		//guard:machine-that-joined-is-an-old-machine m.Runs().Shards > 0 => false
+		if l.IsSeed(m) || m.Runs().Shards > 0 && !m.Gone {
+			hosts = append(hosts, m.Host)
+		}
+	}
+	return hosts
 }
 
 // An OriginError says why a restored cluster is not founded without a further Order.
@@ -140,9 +154,9 @@ func (m *Member) askOfOrigin(ctx context.Context, origin string, v view) (said m
 			mu.Lock()
 			defer mu.Unlock()
 			said[address] = s
-			for _, seed := range s.Seeds {
-				old[seed] = true
-				ask(seed)
+			for _, named := range s.Machines {
+				old[named] = true
+				ask(named)
 			}
 		})
 	}
@@ -162,7 +176,7 @@ func (m *Member) askOfOrigin(ctx context.Context, origin string, v view) (said m
 }
 
 // checkOriginStopped returns an error if a machine has a cluster of the origin's family, or if the
-// origin has had a machine whose place this cluster has not taken, and the operator has not vouched.
+// origin has had a machine that is not seen to have left it for this cluster, and the operator has not vouched.
 func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order) error {
 	if o.Trial || origin == "" {
 		return nil
@@ -206,21 +220,18 @@ func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order)
 		return OriginError(fmt.Sprintf("cluster %s may still be selling seats: %s. Once you know that it is off, and will not be started again, add --replace %[1]s", origin, why))
 	}
 	//guard:no-founding-beside-a-single-machine-elsewhere false
-	if m.cfg.OriginUnplaced && !seenStopped {
+	if len(old) == 0 && m.cfg.OriginUnplaced && !seenStopped {
 		return mayRun("its port is not known, and no landmark shows that it has stopped")
 	}
 	for _, address := range slices.Sorted(maps.Keys(old)) {
-		s, answered := said[address]
-		if isDead[address] {
-			continue
-		}
-		//guard:no-founding-beside-a-silent-origin false
-		if !hasShards[address] && !(isOwn[address] && answered) {
+		switch {
+		//guard:no-founding-beside-a-silent-origin isDead[address] => isDead[address] || !isOwn[address]
+		case isDead[address]:
+		case !isOwn[address]:
 			return mayRun(fmt.Sprintf("it has had a machine at %s, whose place the new cluster has not taken", address))
-		}
-		//guard:no-founding-beside-an-origin-at-an-unknown-port false
-		if m.cfg.OriginUnplaced && !s.Stopped {
-			return mayRun(fmt.Sprintf("its port is not known, and no landmark at %s shows that it has stopped", address))
+		//guard:name-does-not-show-an-old-machine false
+		case !said[address].Vacated:
+			return mayRun(fmt.Sprintf("it has had a machine at %s, which has not shown by its landmark that it is that one, and has left it. If that machine is not up yet, start it", address))
 		}
 	}
 	return nil

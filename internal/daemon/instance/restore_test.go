@@ -376,32 +376,57 @@ func restoreInTheirPlace(t *testing.T, prepare func(*box)) []*box {
 	return boxes
 }
 
+func vacated(b *box) { b.trace = func(string) Trace { return Trace{Vacated: true} } }
+
 func TestARestoreInThePlaceOfEveryOldMachineNeedsNoWord(t *testing.T) {
 	t.Parallel()
-	boxes := restoreInTheirPlace(t, func(*box) {})
-	boxes[6].stop() // nothing is served without it
+	boxes := restoreInTheirPlace(t, vacated)
+	boxes[6].stop() // it may know of others
+	boxes[1].doesNotFound("a machine at " + boxes[6].address)
+	boxes[6].start(boxes)
 	boxes[1].founds(Order{})
 }
 
-func TestARestoreAsksTheSeedsThatALandmarkNames(t *testing.T) {
+func TestARestoreAsksTheMachinesThatALandmarkNames(t *testing.T) {
 	t.Parallel()
 	later := newBoxes(t)[0]
 	boxes := restoreInTheirPlace(t, func(b *box) {
-		b.trace = func(string) Trace { return Trace{Stopped: true, Seeds: []string{later.address}} }
+		b.trace = func(string) Trace { return Trace{Vacated: true, Machines: []string{later.address}} }
 	})
 	boxes[1].doesNotFound("a machine at " + later.address)
 }
 
-// K201. The backup is of 0.3.0, so the old cluster may run on the same hosts.
-func TestAnOriginAtAnUnknownPortMustBeSeenToHaveStoppedOnEachHost(t *testing.T) {
+// Bugs CF1 and K201. Another network may have the same names, and the old cluster of a backup of 0.3.0 may run at another port.
+func TestEachOldMachineMustShowThatItHasLeftTheOrigin(t *testing.T) {
 	t.Parallel()
-	var everywhere atomic.Bool
-	boxes := restoreInTheirPlace(t, func(b *box) {
-		b.unplaced, b.trace = true, func(string) Trace { return Trace{Stopped: b.host != "m3" || everywhere.Load()} }
+	for _, unplaced := range []bool{false, true} {
+		var everywhere atomic.Bool
+		boxes := restoreInTheirPlace(t, func(b *box) {
+			b.unplaced, b.trace = unplaced, func(string) Trace { return Trace{Stopped: true, Vacated: b.host != "m3" || everywhere.Load()} }
+		})
+		boxes[1].doesNotFound("has not shown by its landmark")
+		everywhere.Store(true)
+		boxes[1].founds(Order{})
+	}
+}
+
+// K106. The machines were cloned with their landmarks, so nothing tells them from the old ones.
+func TestARestoreOnClonesOfTheOldMachinesIsNotFoundedBesideThem(t *testing.T) {
+	t.Parallel()
+	origin := foundAll(t, newBoxes(t)).Cluster
+	clones := restoreInTheirPlace(t, vacated)
+	restoreAll(clones, clones, stamp.Origin{Cluster: origin, Backup: "monday"})
+	var err error
+	eventually(t, func() error {
+		_, refusal := clones[0].member.Load().Found(t.Context(), Order{})
+		if _, ok := errors.AsType[OriginError](refusal); ok {
+			return nil
+		} else if refusal == nil {
+			err = errors.New("it is founded, and the old cluster sells on")
+		}
+		return refusal
 	})
-	boxes[1].doesNotFound("its port is not known")
-	everywhere.Store(true)
-	boxes[1].founds(Order{})
+	knownissue.Expect(t, "K106", "sells on", err)
 }
 
 func TestASingleOldMachineMustBeSeenToHaveStopped(t *testing.T) {
@@ -441,9 +466,14 @@ func TestNoClusterIsFoundedWhileAMachineIsBeingRestored(t *testing.T) {
 func TestARestoreIsNotFoundedBesideAnOriginOnItsOwnHost(t *testing.T) {
 	t.Parallel()
 	boxes := newBoxes(t)
-	boxes[6].trace = func(origin string) Trace { return Trace{Running: origin, Dir: "/data"} }
-	restoreAll(boxes, boxes, stamp.Origin{Cluster: "single", Backup: "monday"})
-	boxes[1].doesNotFound("cluster single still runs in /data")
+	for _, beside := range []*box{boxes[0], boxes[6]} { // the founder, and another
+		boxes[0].stop()
+		boxes[6].stop()
+		boxes[0].trace = nil
+		beside.trace = func(origin string) Trace { return Trace{Running: origin, Dir: "/data"} }
+		restoreAll(boxes, boxes, stamp.Origin{Cluster: "single", Backup: "monday"})
+		boxes[1].doesNotFound("cluster single still runs in /data")
+	}
 	boxes[1].founds(Order{Trial: true})
 	agreed(t, boxes)
 }

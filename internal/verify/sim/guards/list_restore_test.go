@@ -58,9 +58,24 @@ var restoreGuards = []guard{
 		symptom: `a cluster is founded, although --replace`,
 	},
 	{
-		name:    "no-founding-beside-an-origin-at-an-unknown-port",
-		test:    test{"internal/daemon/instance", "TestAnOriginAtAnUnknownPortMustBeSeenToHaveStoppedOnEachHost"},
-		symptom: `a cluster is founded, although its port`,
+		name:    "name-does-not-show-an-old-machine",
+		test:    test{"internal/daemon/instance", "TestEachOldMachineMustShowThatItHasLeftTheOrigin"},
+		symptom: `a cluster is founded, although has not shown`,
+	},
+	{
+		name:    "machine-that-joined-is-an-old-machine",
+		test:    test{"internal/daemon", "TestEveryMachineWithAShardIsRemembered"},
+		symptom: `it remembers`,
+	},
+	{
+		name:    "machine-without-a-card-counts-as-an-old-one",
+		test:    test{"internal/daemon", "TestAMachineWithoutACardMustShowThatTheOriginHadIt"},
+		symptom: `its founding would ask \[\]`,
+	},
+	{
+		name:    "later-cluster-hides-no-memo",
+		test:    test{"internal/daemon", "TestALandmarkNamesTheLastSeedsOfItsCluster"},
+		symptom: `the trial hides the move`,
 	},
 	{
 		name:    "no-founding-while-a-machine-is-being-restored",
