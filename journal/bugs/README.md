@@ -59,6 +59,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K139](k139-old-calls-crowd-out-recent-ones.md) Calls on old bookings have those on new sailings refused
 - [A250](a250-a-silent-machine.md) One machine that is silent slows every write
 - [CD1, CD3](cd1-a-guest-is-taken-at-its-word.md) A hostile library client can stop routes
+- [CE5](ce5-a-false-alarm-of-a-reverted-volume.md) A shard logs that its volume has been reverted, and it has not
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files (partly open)
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s

@@ -53,3 +53,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [closing-reading-of-the-calls-way.md](closing-reading-of-the-calls-way.md) | refusals on low disks and after a flood, staggered turns, and the tests that changed with them |
 | [closing-reading-of-the-witnesses-and-stores.md](closing-reading-of-the-witnesses-and-stores.md) | the last changes to censuses, tests of claims and PostgreSQL's marks, read and attacked |
 | [closing-reading-of-testers-fixes.md](closing-reading-of-testers-fixes.md) | the fixes that testers had made themselves, read by another |
+| [runs-of-0.5.0.md](runs-of-0.5.0.md) | what the fixes cost the peak and a real day; the scripts that were restaged |

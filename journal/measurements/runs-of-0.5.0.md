@@ -1,0 +1,32 @@
+# Runs of 0.5.0
+
+## What the fixes for wrong answers cost
+
+`3f2eb2aa` and `a3f5b2ab` ran in turn, three times each, on a 32-core AMD EPYC VM that ran nothing else. Each turn was `scripts/peak.sh peak --warmup 4s --duration 20s`, and then `real-day --warmup 5s --duration 20s`.
+Only the last lines of each report were kept, so the peak's cores and its verdict are missing. The real day had no call unanswered or refused.
+
+| | `3f2eb2aa` | `a3f5b2ab` |
+|---|---|---|
+| the peak: write p99, ms | 55.3, 31.9, 26.2 | 26.8, 28.9, 26.2 |
+| p50 | 27.4, 19.6, 18.2 | 18.3, 19.6, 18.0 |
+| p99.9 | 110, 40, 32 | 35, 39, 32 |
+| the real day: a journey's hold, p50 | 38.9, 35.8, 35.6 | 51.5, 51.7, 48.6 |
+| its p99 | 56.8, 49.2, 61.4 | 68.6, 71.2, 63.0 |
+| its sale, p50 | 36.9, 33.8, 33.5 | 49.4, 49.7, 46.8 |
+| its p99 | 54.0, 45.8, 56.3 | 64.3, 67.6, 59.9 |
+| cores | 15.6, 14.5, 14.3 | 15.2, 15.2, 14.2 |
+| seconds for which the VM's cores waited for the host, in that turn | 114, 25, 2 | 3, 19, 4 |
+
+**A plain booking costs what it did.** The third round was quiet for both, and they are alike in it.
+**A journey's write takes 13 to 16 ms longer,** which is [one more commit](../bugs/bc6-a-write-was-answered-before-its-replies-were-saved.md). The real day now misses its goal of 60 ms.
+
+The fixes were not timed apart. Those that came after `a3f5b2ab`, for expired holds, low disks and places, are not in these runs.
+
+## The testers' scripts
+
+[A patch](restaged-for-0.5.0.patch) has the steps that sound fixes made necessary: `--replace` or `--trial` at a restore, a dry run before `accept-loss --yes`, a mended program for BC5, and the route's own refusal for BE4.
+Model testers who wrote none of the fixes judged them. The checker now founds only a trial, where `--replace` would be closer. K202's copy drops the output of the call that races, though it passes with that too. BC5's no longer reaches a retirement that breaks a limit.
+
+## The outside check
+
+A model tester ran it on six machines at `348a77fe`, on four shared cores. No run broke a promise of safety. Two of three failed for recoveries of 5.3 to 6.3 s. The third, with a pause and three power cuts, passed at 3.9 to 4.0 s, where 0.4.0 had 4.3 to 4.7.
