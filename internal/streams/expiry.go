@@ -42,11 +42,8 @@ func (h *Head) runsDown(tx state.Tx) bool {
 	return tx.Version() > 1 && h.Expiry.Kind == Sliding && h.Expiry.Millis > 0
 }
 
-// expired reports whether the time alone has ended the stream. A date goes by the clock, even where that has leapt.
+// expired reports whether the time alone has ended the stream.
 func (h *Head) expired(tx state.Tx) bool {
-	if h.Expiry.Kind == Fixed && tx.Version() > 3 {
-		return tx.Reached(h.Deadline)
-	}
 	return h.Deadline != 0 && !h.runsDown(tx) && tx.Reached(tx.Deadline(h.Deadline))
 }
 

@@ -16,6 +16,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TZ1](tz1-a-sleeper-in-doubt-loses-its-machine.md) With every clock right, a hold outlasted its end after a reboot
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K213](k213-a-deleted-route-leaves-a-sale-partial.md) A journey is sold in part if a leg's route has been deleted
+- [CB3](cb3-a-reboot-put-off-a-date.md) A reboot put off `Stream-Expires-At`; its fix lost streams (CG1), and was undone
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
@@ -59,6 +60,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K139](k139-old-calls-crowd-out-recent-ones.md) Calls on old bookings have those on new sailings refused
 - [A250](a250-a-silent-machine.md) One machine that is silent slows every write
 - [CD1, CD3](cd1-a-guest-is-taken-at-its-word.md) A hostile library client can stop routes
+- [CG2](cg2-a-gateways-restart-makes-ttls-late.md) A gateway's restart makes TTLs late
 - [CE5](ce5-a-false-alarm-of-a-reverted-volume.md) A shard logs that its volume has been reverted, and it has not
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files (partly open)
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
@@ -919,7 +921,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [K259](k259-the-charts-test-on-busy-cores.md) The chart's loss of two pods has long gaps on busy cores (open, as part of QO4)
 - [BD10, BD5, BL3](bd10-expired-holds-were-walked-by-every-call.md) Expired holds were walked by every call
 - [CB2](cb2-a-ttl-ran-with-no-gateway.md) A TTL ran down while no gateway reached its stream
-- [CB3](cb3-a-reboot-put-off-a-date.md) A reboot put off `Stream-Expires-At`
 - [CA3](ca3-a-gateways-clock-failed-appends.md) A wrong clock under a gateway failed appends
 - [CB6](cb6-a-source-refused-its-forks-offset.md) A source refused the offset of a fork that was made within an append
 - [CB7](cb7-a-feed-slept-through-a-move.md) A feed was deaf for 10 s after sleep was turned off

@@ -1,4 +1,4 @@
-# CB3. A reboot put off `Stream-Expires-At`
+# CB3. A reboot put off `Stream-Expires-At` (open)
 
 **Showed.** A single machine was off while the date passed. The stream was then read and appended to, for as long as the machine had been off.
 
@@ -6,8 +6,7 @@
 
 **Cause.** The date was treated as a lease's deadline, which a leap of the clock that nothing confirms puts off.
 
-**Fix.** Under version 4 of the machine, the logged time alone ends such a stream.
+**A fix was undone (CG1).** It let the logged time alone end such a stream. Another model tester then ran a single machine for 5 s with its clock 30 days ahead. All 16 streams that were dated a week off were gone for good.
+The logged time never falls, so with the clock right again, new streams with tomorrow's date got 201 and then 404. To lose confirmed appends is worse than to serve them late, and nothing tells a reboot from a wrong clock.
 
-**Cost.** Nothing tells a reboot from a wrong clock. So a single machine that starts with its clock ahead now ends these streams early, and for good. The date is the client's own word, and the manual had promised it. The timer that frees the bytes is still put off.
-
-**Test.** `streams.TestNoLeapPutsOffADate`.
+**Test.** `streams.TestALeapThatNothingConfirmsPutsOffADate` is expected to fail.
