@@ -846,6 +846,9 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [WF2](wf2-a-chief-that-paused-with-its-zone.md) A chief that kept pausing with its zone was never left
 - [WH1](wh1-a-copy-restored-in-place-missed-its-original.md) A copy that was restored in place sold beside its original
 - [WH2](wh2-the-debt-of-canvasses-overflowed.md) The debt of canvasses overflowed in the largest clusters
+
+## Since `3f2eb2aa`
+
 - [BC6](bc6-a-write-was-answered-before-its-replies-were-saved.md) A write was answered before its replies were saved
 - [BC4](bc4-a-retry-waited-for-a-replied-that-panics.md) The retry of an answered write got 504 while its `Replied` panicked
 - [BE1, BE6, BE12](be1-the-log-ended-early.md) Readers guessed where the log ends, and whether it had gone back
