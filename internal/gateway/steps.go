@@ -25,6 +25,7 @@ type Steps struct {
 	gateway *Gateway
 	call    *call
 	pause   time.Duration
+	polls   bool // it has written or paused
 }
 
 // A step that waits for something to be logged asks again after about half a commit, and then ever more seldom.
@@ -54,18 +55,19 @@ func (g *Gateway) runSteps(c *call, gone <-chan struct{}, out *Reply) error {
 
 // Write has the route decide a command, under the call's key. Its outcome is Decided or Retired.
 func (s *Steps) Write(scope string, command []byte) (state.Outcome, error) {
+	s.polls = true
 	return s.do(mail.Request{Verb: mail.Write, Command: state.Command{Scope: scope, ID: s.Key, Body: command}})
 }
 
-// Read has it answer a query, likewise.
+// Read has it answer a query, likewise. After a Write or a Pause that is a poll: see [mail.Request].
 func (s *Steps) Read(scope string, query []byte) (state.Outcome, error) {
-	return s.do(mail.Request{Verb: mail.Read, Command: state.Command{Scope: scope, Body: query}})
+	return s.do(mail.Request{Verb: mail.Read, Poll: s.polls, Command: state.Command{Scope: scope, Body: query}})
 }
 
 // Pause waits before a read is repeated. It fails when the call's time is up, its client has left, or the gateway stops.
 func (s *Steps) Pause() error {
 	clock.Sleep(s.ctx, s.pause)
-	s.pause = min(s.pause*3/2, lastStepPause)
+	s.pause, s.polls = min(s.pause*3/2, lastStepPause), true
 	if s.gateway.abandoned.Load() {
 		return errStopping
 	}

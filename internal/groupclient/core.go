@@ -210,7 +210,7 @@ func (c *Core) do(g group.Group, r mail.Request, done func(state.Outcome, error)
 	}
 	switch r.Verb {
 	case mail.Read:
-		t = c.read(c.destination(g), r.Command, r.Wait, r.Caller, done)
+		t = c.read(c.destination(g), r.Command, r.Wait, r.Poll, r.Caller, done)
 	case mail.Write:
 		t.serial = c.start(g, r, done).Serial
 		c.sendReads(c.destination(g)) // the write's entry will confirm them for nothing

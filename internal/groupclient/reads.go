@@ -38,6 +38,7 @@ type sharedRead struct {
 	room    [1]func(state.Outcome, error) // for the first of those
 	first   memory.Chain                  // see mail.Request.Caller
 	wait    time.Duration                 // the longest of theirs
+	poll    bool                          // for all of them: see mail.Request.Poll
 	gone    int                           // how many of them have given up
 	serial  uint64                        // of its call, once it is sent
 	use     uint64                        // how many other queries it has been
@@ -66,17 +67,17 @@ func (s *sharedRead) wanted() bool { return s.gone < len(s.callers) }
 // So that there is something to join, reads wait while earlier ones to their group are
 // under way, until those are as old as Linger. They then share a letter and a confirmation,
 // even if they differ. One that repeats the latest waits for repeatLinger at least.
-func (c *Core) read(d *destination, query state.Command, wait time.Duration, caller memory.Chain, done func(state.Outcome, error)) ticket {
+func (c *Core) read(d *destination, query state.Command, wait time.Duration, poll bool, caller memory.Chain, done func(state.Outcome, error)) ticket {
 	wait = cmp.Or(wait, Deadline)
 	//guard:read-joins-only-request-that-has-not-been-sent insert $1
 	for _, s := range d.reads.unsent {
 		if alike(s.query, query) {
-			s.callers, s.wait = append(s.callers, done), max(s.wait, wait)
+			s.callers, s.wait, s.poll = append(s.callers, done), max(s.wait, wait), s.poll && poll
 			return s.ticket()
 		}
 	}
 	s := c.newRead()
-	s.query, s.wait, s.first, s.callers = query, wait, caller, append(s.room[:0], done)
+	s.query, s.wait, s.poll, s.first, s.callers = query, wait, poll, caller, append(s.room[:0], done)
 	d.reads.unsent = append(d.reads.unsent, s)
 	t, linger := s.ticket(), c.Linger
 	if d.reads.underWay > 0 && alike(query, d.reads.latest) {
@@ -106,7 +107,7 @@ func (c *Core) sendReads(d *destination) {
 		}
 		d.reads.underWay++
 		d.reads.sentAt, d.reads.latest = c.loop.Now(), s.query
-		s.serial = c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query, Wait: s.wait, Caller: s}, s.finish).Serial
+		s.serial = c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query, Wait: s.wait, Poll: s.poll, Caller: s}, s.finish).Serial
 	}
 	clear(d.reads.unsent)
 	d.reads.unsent = d.reads.unsent[:0]

@@ -31,8 +31,10 @@ type notices struct {
 
 func (m *letter) needsNotice() bool { return m.inherited && !m.onTrial }
 
+// mayArriveHere misses a group that joins the worker later. If the message then ends that, the next has both from its start.
 func (b *outbox) mayArriveHere(m *letter) bool {
-	return m.To.Group == b.node.cfg.Group.Name || b.node.cfg.Siblings() > 1
+	//guard:message-for-another-worker-is-not-blamed b.node.cfg.Messenger.Hosts(m.To.Group) => true
+	return b.node.cfg.Messenger.Hosts(m.To.Group)
 }
 
 func (b *outbox) suspect(m *letter) bool { return b.state.Attempt(m.ID).Suspect() }
@@ -115,15 +117,21 @@ func (b *outbox) endTrial(m *letter) {
 	}
 }
 
+// acquitOne ends the trial of a letter that this leader has outlived.
+func (b *outbox) acquitOne(m *letter) {
+	b.endTrial(m)
+	b.state.Acquit(m.ID)
+	b.acquitted = append(b.acquitted, m.ID)
+}
+
 // acquit clears those of some messages that still have no reply. Their groups are silent, so it
 // also clears the suspects for those groups, whose trials would each take as long and show nothing.
 func (b *outbox) acquit(sent []*letter) {
 	silent := map[*correspondent]bool{}
 	for _, m := range sent {
 		if m.onTrial && m.phase == letterUnanswered {
-			b.endTrial(m)
-			b.state.Acquit(m.ID)
-			silent[m.to], b.acquitted = true, append(b.acquitted, m.ID)
+			b.acquitOne(m)
+			silent[m.to] = true
 		}
 	}
 	for _, m := range b.unnoticed {

@@ -49,7 +49,7 @@ type leader struct {
 	term      uint64
 	termStart uint64 // the log index of the term's first entry
 	began     time.Duration
-	used      time.Duration // when it last answered a call that keeps its group awake
+	used      time.Duration // when it last answered a call that keeps its group awake, and is no poll
 	replayed  bool          // it has applied and committed all that earlier leaders logged
 
 	requests    stays     // all that wait, so that a repeat adds nothing
@@ -58,6 +58,7 @@ type leader struct {
 	tail        tail      // the requests that wait for new decisions, which are not among them
 	watchdog    watchdog
 	inClockWait int        // of the requests
+	polls       int        // likewise
 	alarm       loop.Timer // see watchTimers
 	handover    *handover  // while it looks for a transferee, or waits for one to win
 
@@ -209,7 +210,10 @@ func (l *leader) begin(request *mail.Request) {
 
 // await notes a request that will be given to answer, unless the leader steps down first.
 func (l *leader) await(request *mail.Request) {
-	l.requests.add(idOf(request), stay{arrived: l.now()})
+	l.requests.add(idOf(request), stay{arrived: l.now(), poll: request.Poll})
+	if request.Poll {
+		l.polls++
+	}
 	l.watchdog.asked(request)
 }
 
@@ -365,6 +369,7 @@ func (l *leader) execute(draft *rsm.Draft, e *execution) {
 	for taken < len(l.next) && e.bytes < room && !draft.Full() && l.executing.MayStep() {
 		request := l.next[taken]
 		taken++
+		before := l.applier.state.Index()
 		o, ok := draft.Add(request.Command)
 		switch {
 		case !ok:
@@ -380,6 +385,8 @@ func (l *leader) execute(draft *rsm.Draft, e *execution) {
 		case o.Status == state.Failed:
 			e.writes = append(e.writes, heldWrite{request, o})
 		default:
+			//guard:retry-holds-no-place o.Index <= before => o.Index <= before && false
+			request.Poll = o.Status == state.Decided && o.Index <= before // a retry, which its receipt answers
 			e.writes = append(e.writes, heldWrite{request, o})
 			l.noteOutcome(e, o)
 			l.posted()
@@ -423,7 +430,8 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 		l.member.reply(request, mail.Reply{Verdict: l.refusal(o)})
 		return
 	}
-	if request.KeepsAwake() {
+	//guard:poll-holds-no-place !request.Poll => true
+	if request.KeepsAwake() && !request.Poll {
 		l.used = l.now()
 	}
 	if !l.applier.answered {

@@ -27,6 +27,8 @@ type Messenger interface {
 	// Deliver has a message applied by the group of a machine at an address. It calls done once, in a later event, unless
 	// asker is closed by then. The response is Overloaded if there was none, and Failed if the message has failed or keeps ending that group's leaders.
 	Deliver(asker *loop.Loop, machine string, to state.Address, message state.Command, done func(state.Response))
+	// Hosts reports whether this worker has, or has had, a node of a group.
+	Hosts(group string) bool
 }
 
 // An outbox is what a leader keeps in memory of its state's: see rsm/letter.go. Only a group with peers has one.
@@ -367,7 +369,10 @@ func (b *outbox) settle(draft *rsm.Draft, e *execution) {
 			b.unfetched = append(b.unfetched, m)
 			b.retry.Within(health.Retry)
 		case o.Status == state.Failed:
-			m.repliedFailed = true
+			//guard:letter-that-only-fails-is-acquitted m.onTrial => false
+			if m.repliedFailed = true; m.onTrial {
+				b.acquitOne(m)
+			}
 			b.putOff(m)
 			b.tell(m)
 		default:

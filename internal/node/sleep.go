@@ -64,11 +64,11 @@ func (n *Node) Stint() mail.Stint {
 }
 
 // waited returns for how long the leader has only waited for its messages, and the group that has been silent for longest, if any has been asked.
-// Calls that it holds or refuses meanwhile are no work, however often they are repeated.
+// Calls that it holds or refuses meanwhile are no work, however often they are repeated. Nor are polls and retries.
 func (l *leader) waited() (_ time.Duration, awaits string) {
 	b := l.outbox
 	if b == nil || !b.loaded || b.state.Outbox().Rows == 0 || b.state.Busy() ||
-		len(b.settling) > 0 || l.requests.len() > len(b.held) || len(l.applier.uncommitted) > 0 {
+		len(b.settling) > 0 || l.requests.len() > len(b.held)+l.polls || len(l.applier.uncommitted) > 0 {
 		return 0, ""
 	}
 	since, first := max(l.began, l.used), time.Duration(0)

@@ -8,10 +8,11 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// A stay is a request's time with the leader. It only tells the caller why an answer was slow.
+// A stay is a request's time with the leader. It tells the caller why an answer was slow.
 type stay struct {
 	arrived time.Duration
 	missed  bool // it has had to wait for the state
+	poll    bool // see mail.Request
 }
 
 type requestID struct {
@@ -74,13 +75,17 @@ func (ss *stays) groupClients() (names []string) {
 // missed notes that a request waits for a fetch, or for the state to catch up.
 func (l *leader) missed(request *mail.Request) {
 	if s, ok := l.requests.take(idOf(request)); ok {
-		l.requests.add(idOf(request), stay{s.arrived, true})
+		s.missed = true
+		l.requests.add(idOf(request), s)
 	}
 }
 
 // dismiss forgets a request that is being answered, and returns what it has waited for.
 func (l *leader) dismiss(request *mail.Request) mail.Stay {
 	s, _ := l.requests.take(idOf(request))
+	if s.poll {
+		l.polls--
+	}
 	now := l.now()
 	switch write := request.Verb == mail.Write; {
 	case write && l.acknowledged >= s.arrived && (s.missed || l.stateBehind > s.arrived):

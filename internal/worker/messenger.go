@@ -81,6 +81,9 @@ func (m *messenger) Deliver(asker *loop.Loop, machine string, to state.Address, 
 	}
 }
 
+// Hosts implements [node.Messenger].
+func (m *messenger) Hosts(group string) bool { return m.names[group] }
+
 func (m *messenger) start() {
 	m.client, m.routes, m.lookups = groupclient.New(m.loop, m.cfg.Mail), map[string]*route{}, map[uint64]lookup{}
 	m.client.Wakes, m.client.Echoes, m.client.Quiet, m.client.TellsBars = true, true, true, true

@@ -82,6 +82,68 @@ func TestMessagesThatHaveOnlyWaitedAreNotTakenForFatal(t *testing.T) {
 	})
 }
 
+// deafen holds back all mail for the messenger of a route's leader. A runFor that is given again does so for later leaders.
+func (d idleGroups) deafen(r *route) (again func() bool) {
+	again = func() bool {
+		for messenger := range r.leader.apart {
+			d.stalled[messenger] = nil
+		}
+		return false
+	}
+	again()
+	return again
+}
+
+// As above, but their receiver is in the same worker.
+func TestMessagesThatHaveOnlyWaitedInOneWorkerAreAcquitted(t *testing.T) {
+	withCorrespondentsIn(t, 2, func(d idleGroups, from, to *route) {
+		deafen := d.deafen(from)
+		d.start(from.post(sendTo(to, "a") + sendTo(to, "b")))
+		for range 8 {
+			d.runFor(5*time.Second, deafen)
+			from.leader.kill()
+		}
+		if clear(d.stalled); len(from.latest().outbox) != 2 {
+			t.Fatal("the messages have not waited")
+		}
+		d.demand("the messages are answered", recovery, func() bool { return len(from.latest().outbox) == 0 })
+	})
+}
+
+// Bug CE2. No leader lives long enough to acquit it.
+func TestAMessageForAnotherWorkerIsNotBlamedForQuickDeaths(t *testing.T) {
+	withCorrespondentsIn(t, 2, func(d idleGroups, from, _ *route) {
+		to := d.routes[2]
+		end := d.silence(to)
+		d.start(from.post(sendTo(to, "a")))
+		d.runFor(40*time.Second, nil)
+		for range 4 {
+			from.leader.kill()
+			d.demand("the sender serves", recovery, allAnswered(d.start(from.operation("s1", hold))))
+			d.runFor(time.Second, nil)
+		}
+		end()
+		d.demand("the message is answered", recovery, func() bool { return len(from.latest().outbox) == 0 })
+	})
+}
+
+// Bug CE3. Each leader gives notice of the letter, and outlives its failure.
+func TestARepliedThatPanicsIsNotBlamedForChangesOfLeader(t *testing.T) {
+	withCorrespondents(t, func(d idleGroups, from, to *route) {
+		well := false
+		d.program = programOf(touchy{well: &well})
+		d.killWorkers()
+		first := d.start(from.post(sendTo(to, sore)))
+		d.demand("the write is answered", 2*recovery, allAnswered(first))
+		for range 5 {
+			d.runFor(10*time.Second, nil)
+			from.leader.kill()
+			d.demand("its retry is answered", recovery, allAnswered(d.start(&operation{route: from, Request: first.Request, repeat: true})))
+		}
+		well = true
+	})
+}
+
 // Bug BC3. The writes come too seldom for their own replies to show that the receiver is well.
 func TestAMessageThatEndsItsReceiversWorkersHasNoOtherRefused(t *testing.T) {
 	withCorrespondents(t, func(d idleGroups, from, to *route) {

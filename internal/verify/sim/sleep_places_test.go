@@ -48,6 +48,33 @@ func TestSendersThatAreCalledLeaveTheirReceiversAPlace(t *testing.T) {
 	}
 }
 
+// Bug CE1. As with a cancellation, the write is answered at once and a timer sends. Its client then polls, and retries.
+func TestSendersThatArePolledLeaveTheirReceiversAPlace(t *testing.T) {
+	const senders = 3
+	withFewPlaces(t, 2*senders, senders, func(d idleGroups) {
+		untold := senders
+		for i, from := range d.routes[:senders] {
+			to := d.routes[senders+i]
+			write, decisions, step := from.post("later"+sendTo(to, "a")[len("send"):]), len(to.decisions), 0
+			var ask func()
+			ask = func() {
+				if len(to.decisions) > decisions {
+					untold--
+					return
+				}
+				op := &operation{route: from, Request: write.Request, repeat: true}
+				if step++; step%5 != 0 {
+					op = from.operation("s1", readOfSeats)
+					op.Poll = true
+				}
+				d.begin(op, d.gateways[0], func() { d.after(200*ms, ask) })
+			}
+			d.begin(write, d.gateways[0], ask)
+		}
+		d.demand("every receiver is told", 2*groupclient.Deadline, func() bool { return untold == 0 })
+	})
+}
+
 // Bug BC9.
 func TestRoutesWithAlarmsGiveWayAndKeepTheirAlarms(t *testing.T) {
 	withFewPlaces(t, 5, 2, func(d idleGroups) {
