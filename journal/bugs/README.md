@@ -928,6 +928,10 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [CB6](cb6-a-source-refused-its-forks-offset.md) A source refused the offset of a fork that was made within an append
 - [CB7](cb7-a-feed-slept-through-a-move.md) A feed was deaf for 10 s after sleep was turned off
 - [BC9](bc9-alarms-took-every-place.md) Routes with alarms took every place
+- [CE1](ce1-cancellations-held-every-place.md) Cancellations held every place, so their homes never woke
+- [CE2](ce2-a-harmless-message-was-blamed.md) Three quick deaths of a leader put a harmless message off (open, in part)
+- [CE3](ce3-a-failed-reply-was-blamed-for-leaders.md) After three changes of leader, the retry of an answered write got 504 again
+- [CE4](ce4-a-sale-waits-for-the-rechecks.md) After a restore, a sale waits for nearly all the rechecks (open)
 - [BC12](bc12-homes-and-legs-waited-for-each-other.md) Homes and their legs' routes waited for each other's places
 - [K280](k280-stories-of-sleep-passed-by-luck.md) Stories of sleep passed by their seeds' luck, and a timer hid an outage
 - [CD2](cd2-an-erased-shard-counted-as-behind.md) After a drain, a cluster in a bucket could not be restored in place

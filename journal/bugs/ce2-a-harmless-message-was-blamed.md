@@ -8,6 +8,6 @@
 
 **Cost.** A worker keeps its groups' names. If the receiver joins the worker after the sending, a fatal message ends one more.
 
-**What is left.** Where the two do share a worker, and the receiver alone is down, three such deaths still look like the message's doing.
+**What is left.** Where the two do share a worker, and the receiver alone is down, three such deaths still look like the message's doing. `sim.TestAMessageForTheSameWorkerIsNotBlamedForQuickDeaths` is expected to fail.
 
 **Tests.** `sim.TestAMessageForAnotherWorkerIsNotBlamedForQuickDeaths`, with a guard. The acquittal's guard now has `TestMessagesThatHaveOnlyWaitedInOneWorkerAreAcquitted`.
