@@ -53,7 +53,6 @@ type Options struct {
 // methods are not safe for concurrent use.
 type Cluster struct {
 	Options
-	ports  []port.Reservation
 	pid    int
 	exited chan struct{}
 	err    error // why it exited
@@ -85,7 +84,6 @@ func Begin(o Options) (*Cluster, error) {
 		err = c.run()
 	}
 	if err != nil {
-		c.release()
 		return nil, err
 	}
 	return c, nil
@@ -98,7 +96,8 @@ func (c *Cluster) fillDefaults() (err error) {
 			if err != nil {
 				return err
 			}
-			c.ports, *addr = append(c.ports, r), r.Address
+			*addr = r.Address
+			runtime.AddCleanup(c, port.Reservation.Release, r) // for as long as it could be restarted
 		}
 	}
 	if c.Program == "" {
@@ -282,7 +281,7 @@ func (c *Cluster) Kill() {
 	<-c.exited
 }
 
-// Restart starts `up` again after Kill, on the same folder and ports, and waits
+// Restart starts `up` again after Kill or Stop, on the same folder and ports, and waits
 // as Start does.
 func (c *Cluster) Restart(ctx context.Context) error {
 	if err := c.run(); err != nil {
@@ -297,7 +296,6 @@ func (c *Cluster) BeginAgain() error { return c.run() }
 // Stop ends the cluster as SIGTERM does, and leaves its folder. It may be called
 // more than once.
 func (c *Cluster) Stop() error {
-	defer c.release()
 	select {
 	case <-c.exited:
 		return nil
@@ -311,12 +309,6 @@ func (c *Cluster) Stop() error {
 	case <-time.After(30 * time.Second):
 		c.Kill()
 		return errors.New("mayfly up did not stop when asked")
-	}
-}
-
-func (c *Cluster) release() {
-	for _, r := range c.ports {
-		r.Release()
 	}
 }
 
