@@ -60,7 +60,7 @@ func (m *machine) tracer(originLandmarks string) func(origin string) instance.Tr
 			remembers = remembers || len(l.Memo(origin).Machines) > 0
 			//guard:later-cluster-hides-no-memo l.Clusters() => []string{l.Cluster}
 			for _, cluster := range l.Clusters() {
-				if cluster == origin || l.Path == data && instance.InFamilyOf(origin, cluster, "") {
+				if cluster == origin || (l.Path == data || l.HasHad(origin)) && instance.InFamilyOf(origin, cluster, "") {
 					t.Machines = append(t.Machines, l.Memo(cluster).Machines...)
 				}
 			}

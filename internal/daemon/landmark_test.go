@@ -12,6 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/instance"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
@@ -92,6 +93,19 @@ func TestALandmarkNamesTheLastSeedsOfItsCluster(t *testing.T) {
 	}
 	if m.tracer("")("older").Vacated {
 		t.Error("a machine that remembers no others vouches for them")
+	}
+
+	t.Log("bug CH1: a restore of it has run at the path and moved, and the next is given another path")
+	origin := group.NewClusterID()
+	golden.Must(0, m.folder.LeaveLandmark(origin))
+	m.cluster = group.NewClusterIDFrom(origin)
+	golden.Must(0, m.folder.WriteCard(datadir.Card{Cluster: m.cluster}))
+	m.leaveLandmark(on("moved"))
+	m.Data = t.TempDir()
+	for limit := time.Now().Add(time.Minute); !slices.Contains(m.tracer("")(origin).Machines, "moved:14000"); time.Sleep(time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatalf("another path hides the move: %+v", m.tracer("")(origin))
+		}
 	}
 }
 

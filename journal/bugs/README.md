@@ -937,3 +937,5 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [CD2](cd2-an-erased-shard-counted-as-behind.md) After a drain, a cluster in a bucket could not be restored in place
 - [CD4](cd4-another-clusters-series-was-pruned.md) `backup --every` pruned another cluster's series before it refused it
 - [CF3](cf3-two-waits-outlasted-the-launcher.md) Beside many silent machines, no worker started
+- [CH1, CH2](ch1-another-path-hid-a-restore-that-had-moved.md) Another `--data` path hid a restore that had moved, and both sold (CH2 is open)
+- [CI1](ci1-a-stopped-test-cluster-lost-its-port.md) A test's cluster lost its port between a stop and a restart
