@@ -9,3 +9,5 @@ A held or sold leg that a cancellation overtook was answered with 200 and an ord
 **Fix.** Only the bookings that the cancellation has ended must never change again, since the feed reads them later. Any other leg is detached. For one of those, the log and every answer now say `sailing_cancelled`.
 
 **Test.** `api.TestADetachOnACancelledSailingIsAnsweredAsItIsLogged`.
+
+Two more model testers found it in `3f2eb2aa`, as BC2 and BH2.

@@ -30,3 +30,7 @@ Model testers who wrote none of the fixes judged them. The checker now founds on
 ## The outside check
 
 A model tester ran it on six machines at `348a77fe`, on four shared cores. No run broke a promise of safety. Two of three failed for recoveries of 5.3 to 6.3 s. The third, with a pause and three power cuts, passed at 3.9 to 4.0 s, where 0.4.0 had 4.3 to 4.7.
+
+## The newer scripts
+
+79 of the scripts that were written against `3f2eb2aa` ran once at `0a4fa143`, on two idle cores each, and 75 show no bug. BC5's and BE4's cannot stage their faults, and passed restaged on earlier commits. BD8 is left as it is, and BH3, a late recovery after a power cut, is open.
