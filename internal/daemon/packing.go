@@ -19,6 +19,9 @@ const (
 	coresPerWorker = 2
 	// workersPerLauncher is for several machines, of which none knows the others' cores.
 	workersPerLauncher = 2
+	// crewsForLaunchers is the most that launchers alone bring about. Calls share a frame only within a crew,
+	// so more crews send more packets for the same work. See journal/decisions/fewer-crews.md.
+	crewsForLaunchers = 6
 	// routesPerCrew is as many as a crew carries on a busy day, while one of its workers is being replaced.
 	// With more, its links have less room for the backlog of an outage. See journal/bugs/a400-a-backlog-fills-the-link.md.
 	routesPerCrew = 500
@@ -52,9 +55,10 @@ func (n *nodesPerWorker) Set(text string) error {
 }
 
 // autoPacking returns the packing that suits a cluster. Every shard gets some crew.
-func (s *Settings) autoPacking(machines, launchers, shards int) catalog.Packing {
+// It keeps as many stored crews as the launchers have cores for: records stay on their shards, so a merged crew would write to many.
+func (s *Settings) autoPacking(machines, launchers, shards int, stored catalog.Packing) catalog.Packing {
 	replicas := max(s.Replicas, 1)
-	p := catalog.Packing{Most: routesPerCrew, Crews: launchers * workersPerLauncher / replicas}
+	p := catalog.Packing{Most: routesPerCrew, Crews: min(launchers*workersPerLauncher/replicas, max(crewsForLaunchers, stored.Crews))}
 	switch {
 	case len(s.Functions) > 0:
 		p = catalog.Packing{Most: routesPerCrewOfFunctions, Crews: crewsOfFunctions}
@@ -82,7 +86,7 @@ func (m *machine) packing(t topology.Topology, stored catalog.Packing) catalog.P
 		return catalog.Packing{Most: n}
 	}
 	shards := slices.DeleteFunc(t.List.Shards(), func(s members.Shard) bool { return s.Dead || s.Gone })
-	return s.autoPacking(len(t.Machines), len(t.Servers[topology.Launcher]), len(shards))
+	return s.autoPacking(len(t.Machines), len(t.Servers[topology.Launcher]), len(shards), stored)
 }
 
 // lonePacking is the packing of a machine that is a cluster by itself.
@@ -90,7 +94,7 @@ func (s *Settings) lonePacking() catalog.Packing {
 	if s.NodesPerWorker > 0 {
 		return catalog.Packing{Most: s.NodesPerWorker}
 	}
-	return s.autoPacking(1, s.Roles.Launchers, s.Roles.Shards)
+	return s.autoPacking(1, s.Roles.Launchers, s.Roles.Shards, catalog.Packing{})
 }
 
 // workers returns how many workers --routes needs on a lone machine or on functions, apart from the catalog's.
@@ -99,7 +103,7 @@ func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.awakeRoutes
 // dynamicCrewLimits returns how many routes that are awake may share workers, and how many calls a second.
 func (m *machine) dynamicCrewLimits() (routes int, calls float64) {
 	const callsPerRoute = 40 // at the peak, which a stored crew carries
-	usual := m.autoPacking(1, 1, 1).Most
+	usual := m.autoPacking(1, 1, 1, catalog.Packing{}).Most
 	if !m.IsLone() {
 		usual = min(usual, routesPerCrew)
 	}
