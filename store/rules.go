@@ -115,6 +115,9 @@ func (q Query) Check() error {
 	return checkPartition(q.Partition)
 }
 
+// IsBulky reports whether the query's page may have many values. A shard answers a caller's bulky queries in turn.
+func (q Query) IsBulky() bool { return !q.Last && !q.KeysOnly }
+
 // Limit returns the size at which the query's page ends.
 func (q Query) Limit() int {
 	if q.MaxBytes <= 0 || q.MaxBytes > MaxPage {

@@ -190,7 +190,8 @@ type Clocks interface {
 // Shards reaches every shard of a cluster, by number, without blocking. Each
 // call ends in exactly one call of done, never before the method has returned
 // to a caller on the same goroutine, and with an unknown outcome if the shard
-// stays silent for [Timeout], or at most [Grace] longer.
+// stays silent for [Timeout], or at most [Grace] longer. A bulky read waits for up to
+// [Longest] while others are being answered.
 type Shards interface {
 	Claim(shard int, b Bid, done func(Claim, error))
 	Write(shard int, c Claim, b Batch, done func(error))

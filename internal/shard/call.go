@@ -37,6 +37,7 @@ type progress struct {
 	request  wire.Call
 	answer   wire.Answer
 	held     int           // bytes of the budget
+	weight   int           // bytes in its pageLine
 	due      time.Duration // when its delay ends, and then with the store's time added
 	arrived  time.Duration
 	started  time.Duration
@@ -140,6 +141,7 @@ func (l *loop) release(c *call) {
 	}
 	l.sessions.leave(c.session)
 	l.budget.give(c.held)
+	c.weigh(0)
 	clear(c.landings)
 	clear(c.verdicts)
 	c.progress, c.landings, c.verdicts = progress{}, c.landings[:0], c.verdicts[:0]

@@ -52,13 +52,14 @@ type conn struct {
 	call    *call // nil if the call is being shed
 	heardAt time.Duration
 
+	pages   pageLine
 	unsent  []byte // held against the budget
 	cut     bool   // unsent is the end of a buffer that may be far larger
 	movedAt time.Duration
 }
 
 func (l *loop) adopt(s socket) *conn {
-	c := &conn{socket: s, header: make([]byte, 0, wire.Header)}
+	c := &conn{socket: s, header: make([]byte, 0, wire.Header), pages: pageLine{guess: firstGuess}}
 	l.conns[s.id()] = c
 	l.meter.connections.Add(1)
 	return c
@@ -77,7 +78,7 @@ func (l *loop) close(c *conn) {
 	}
 	l.sessions.leave(c.session)
 	c.close()
-	*c = conn{closed: true}
+	*c = conn{closed: true, pages: c.pages}
 }
 
 func (l *loop) closeStalled(now time.Duration) {

@@ -35,6 +35,7 @@ type loop struct {
 	conns    map[int]*conn // by file descriptor
 	sessions sessions
 	unsent   []*conn // those with answers to write
+	lined    []*conn // those with reads in line
 	agenda   agenda  // calls waiting out a delay
 	inStore  int     // calls started and not yet collected
 	held     []*call // collected and not yet answered
@@ -111,7 +112,7 @@ func (l *loop) turn(door *door, p *poller, scratch []byte, timeout time.Duration
 		timeout = min(timeout, l.agenda[0].at-l.now())
 	}
 	// The poller counts in whole milliseconds.
-	if len(ready) > 0 || l.inStore+len(l.held) > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
+	if len(ready) > 0 || l.inStore+len(l.held)+len(l.lined) > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
 		timeout = 0
 		rawio.Nap(until-l.now(), true)
 	}
@@ -142,8 +143,9 @@ func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 		case l.chores.first == nil: // or else those that are due after that chore can still join
 			l.nextStart = now + max(commitTicks*l.tick, l.spacing(leisure))
 		}
-		l.collect()
 	}
+	l.startPages(now)
+	l.collect()
 	l.held = slices.DeleteFunc(l.held, func(c *call) bool { return l.settle(c, now) })
 	l.flush()
 	if now >= l.nextScan {
@@ -157,8 +159,12 @@ func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 func (l *loop) startDue(now time.Duration) {
 	start := func() {
 		for l.agenda.isDue(now) {
-			l.inStore++
-			heap.Pop(&l.agenda).(*call).start()
+			if c := heap.Pop(&l.agenda).(*call); c.readsPage() {
+				l.line(c)
+			} else {
+				l.inStore++
+				c.start()
+			}
 		}
 	}
 	if l.disk == nil || l.chores.commit != nil {
@@ -185,6 +191,9 @@ func (l *loop) collect() {
 // hold keeps a call that has its answer, until that may leave.
 func (l *loop) hold(c *call) {
 	c.findStep()
+	if c.readsPage() {
+		c.pageRead(l.now())
+	}
 	l.leisure.took(c.due-c.arrived, c.parts())
 	l.held, l.inStore = append(l.held, c), l.inStore-1
 }

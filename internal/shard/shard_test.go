@@ -254,7 +254,7 @@ func TestPausedCallerHoldsNothingForLong(t *testing.T) {
 	reader.paused, greedy.paused = true, true
 	reader.send(read)
 	for range 100 {
-		greedy.send(read)
+		greedy.send(wire.Call{Op: wire.Read, Query: store.Query{Partition: "p", Last: true}}) // which waits in no line
 	}
 	writer.send(write(1, 1e6))
 	writer.sent.Truncate(1000)

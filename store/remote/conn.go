@@ -49,6 +49,7 @@ type conn struct {
 	pending map[uint64]pending
 	heard   time.Time     // when the shard last answered
 	held    time.Time     // when it last said that it holds an answer
+	paged   time.Time     // when it last answered a bulky read
 	grace   time.Duration // for its calls: none after a quick answer, so that a link which dies is given up no later
 	timer   *time.Timer   // for the oldest pending call, or else for linger
 
@@ -63,6 +64,7 @@ type pending struct {
 	held  time.Duration // from then until the shard last said that it holds the answer
 	done  callback
 	place int // in the session
+	bulky bool
 }
 
 // A carrier is the call that last had a frame's body.
@@ -138,7 +140,7 @@ func (c *conn) send(call *wire.Call, done callback) bool {
 		c.enter(&session{id: chance.Source{}.Uint64()}, true)
 	}
 	c.leaveOutBodies(call)
-	p := pending{sent: now, done: done}
+	p := pending{sent: now, done: done, bulky: call.Op == wire.Read && call.Query.IsBulky()}
 	if c.unsent = call.Append(c.unsent); c.session != nil {
 		p.place = c.session.note(wire.MarkOf(c.unsent))
 	}
@@ -297,7 +299,7 @@ func (c *conn) extend(number uint64) {
 	now := time.Now()
 	c.heard, c.held, c.grace = now, now, store.Grace
 	if p, ok := c.pending[number]; ok {
-		p.held = min(c.heard.Sub(p.sent), store.Longest-store.Timeout-store.Grace)
+		p.held = now.Sub(p.sent)
 		c.pending[number] = p
 	}
 }
@@ -314,6 +316,9 @@ func (c *conn) settle(number uint64, succeeded bool) (done callback, ok bool) {
 		c.grace = store.Grace
 	case succeeded && p.done.time == nil: // a slow shard is quick to refuse, and to tell the time
 		c.grace = 0
+	}
+	if succeeded && p.bulky {
+		c.paged = c.heard
 	}
 	if succeeded && c.session != nil {
 		c.session.arrived(p.place)
@@ -336,7 +341,7 @@ func (c *conn) expire() {
 		fatal = errIdle
 	}
 	for number, p := range c.pending {
-		if left := store.Timeout + c.grace + p.held - now.Sub(p.sent); left > 0 {
+		if left := store.Timeout + c.grace + c.excused(p) - now.Sub(p.sent); left > 0 {
 			next = min(next, max(left, sweep))
 			continue
 		}
@@ -355,6 +360,16 @@ func (c *conn) expire() {
 	for _, done := range overdue {
 		done.fail(c.unknown(errSilent))
 	}
+}
+
+// excused returns how much of a call's wait does not count. A bulky read waits its turn behind
+// the others, and to repeat it would only make that line longer. The caller holds mu.
+func (c *conn) excused(p pending) time.Duration {
+	wait := p.held
+	if p.bulky {
+		wait = max(wait, c.paged.Sub(p.sent))
+	}
+	return min(wait, store.Longest-store.Timeout-store.Grace)
 }
 
 // isNew reports whether the shard has yet to answer, and should be given longer than a call is.
