@@ -528,11 +528,10 @@ func (c *Core) receive(r *mail.Reply) {
 	d.echoed = max(d.echoed, r.Serial)
 	d.trip.replied(r.Serial, c.loop.Now())
 	c.findCrew(d, r)
-	led, heard, direct := d.term != 0, d.heard[d.leader], d.relay == 0
-	former := d.leader
+	led, direct := d.term != 0, d.relay == 0
 	news := d.learn(r, c.loop.Now())
 	if news && led {
-		c.leaderLost(d, former, heard)
+		c.leaderLost(d)
 	}
 	if news {
 		d.elected = c.loop.Now()
@@ -585,6 +584,10 @@ func (c *Core) receive(r *mail.Reply) {
 	case mail.Held:
 		if d.answered = c.loop.Now(); k != nil && k.queue == &d.owed && k.Verb == mail.Write && r.Term >= d.term {
 			c.hold(k, r.Lag)
+		}
+	case mail.Running, mail.Returned:
+		if k != nil && k.Trial && r.Term == d.term {
+			d.hearNotice(k, r.Verdict)
 		}
 	case mail.Later:
 		if d.answered = c.loop.Now(); k != nil && !k.inLine() && !k.isAside() && r.Term >= d.term {

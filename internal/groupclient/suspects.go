@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -15,25 +15,26 @@ import (
 // leader with all the others, it would keep the group down. Only the group client outlives those leaders, so it finds that call.
 //
 // A call that has outlasted two leaders is set aside until the next has answered something, so that other calls go
-// first. Such suspects are then tried together, and if that leader is lost too, by halves. One that alone is followed by
-// the loss of a leader waits, and longer each time. All this only delays: a suspect is never told that it has had no effect.
+// first. Such suspects are then tried together, and if that leader is lost too, by halves. The leader names one that is tried alone, for
+// as long as it may be running it: see node/trial.go. One that stands named when the leader is lost is barred, and for longer each time.
+// All this only delays: a suspect is never told that it has had no effect.
 
 const (
 	suspectAfter = 2 // leaders
-	// A leader that is heard for so long after a trial has begun was not ended by it.
-	acquitAfter = health.Doubt
-	// After a trial that a suspect has failed alone, it waits for this long, and for eight times as long after each further one.
-	firstBar, longestBar = health.Doubt, time.Minute
+	// A suspect that a lost leader has named waits for this long, and for eight times as long after each further one.
+	firstBar, longestBar = health.Stall, time.Minute
+	// One that was tried alone and not named waits only for this long. It is probably harmless, but the notice may have been lost.
+	unnamedBar = health.Doubt
 	// maxSuspicions is how many commands a group's docket remembers, before it forgets those that have never been barred.
 	maxSuspicions = 4096
 )
 
 // A suspicion is what is known against a command or a query. It outlives a call, since the caller will try again.
 type suspicion struct {
-	sent    bool          // to this term's leader
-	tried   time.Duration // when its trial there began, or 0
-	lost    int           // leaders that were sent it, and did not answer
-	failed  int           // trials
+	sent    bool // to this term's leader
+	tried   bool // there
+	lost    int  // leaders that were sent it, and did not answer
+	failed  int  // trials
 	bar     time.Duration
 	barEnds time.Duration
 }
@@ -42,9 +43,9 @@ type suspicion struct {
 type docket struct {
 	suspicions map[uint64]*suspicion // by the sums of their commands
 	aside      queue
-	onTrial    int    // calls
-	greeted    uint64 // the last term whose leader has answered a probe
-	serving    uint64 // the same, or 0 if that was too long ago
+	named      *suspicion // that this term's leader may be running
+	onTrial    int        // calls
+	serving    uint64     // the last term whose leader has answered a probe
 	probing    bool
 }
 
@@ -79,14 +80,22 @@ func (d *destination) unanswered(k *call) {
 // acquit is told of a call that has been answered.
 func (d *destination) acquit(k *call) {
 	if k.suspicion != nil {
-		*k.suspicion = suspicion{}
+		if *k.suspicion = (suspicion{}); d.named == k.suspicion {
+			d.named = nil
+		}
 		delete(d.suspicions, sumOf(k))
 	}
 }
 
-// leaderLost is told that a new term has begun, who led the last, and when that one was last heard.
-func (c *Core) leaderLost(d *destination, former group.Node, heard time.Duration) {
-	survived := d.leader == former && d.Size() > 1 // a follower is elected sooner than a worker is replaced
+// hearNotice takes the leader's word that it is about to run a call, or no longer.
+func (d *destination) hearNotice(k *call, v mail.Verdict) {
+	if d.named = nil; v == mail.Running {
+		d.named = k.suspicion
+	}
+}
+
+// leaderLost is told that a new term has begun.
+func (c *Core) leaderLost(d *destination) {
 	// A lone node that hangs takes seconds to replace, and stops all the groups of its worker. So once is enough, and those go first.
 	hung := d.Size() == 1 && d.owed.first != nil && c.loop.Now() >= d.owed.first.sent+health.Silence
 	for k := d.owed.first; k != nil; k = k.next {
@@ -98,17 +107,18 @@ func (c *Core) leaderLost(d *destination, former group.Node, heard time.Duration
 			s.lost++
 		}
 		if s.sent && hung {
-			s.lost, s.barEnds = max(s.lost, suspectAfter), c.loop.Now()+firstBar
+			s.lost, s.barEnds = max(s.lost, suspectAfter), c.loop.Now()+unnamedBar
 		}
-		if s.sent && s.tried != 0 && !survived && heard < s.tried+acquitAfter {
+		if s.sent && s.tried {
 			s.failed, failed = s.failed+1, append(failed, s)
 		}
-		s.sent, s.tried = false, 0
+		s.sent, s.tried = false, false
 	}
-	if len(failed) == 1 {
-		s := failed[0]
+	if s := d.named; s != nil {
 		s.bar = min(max(8*s.bar, firstBar), longestBar)
-		s.barEnds = c.loop.Now() + c.loop.Jitter(s.bar)
+		s.barEnds, d.named = c.loop.Now()+c.loop.Jitter(s.bar), nil
+	} else if len(failed) == 1 {
+		failed[0].barEnds = c.loop.Now() + c.loop.Jitter(unnamedBar)
 	}
 }
 
@@ -135,8 +145,6 @@ func (c *Core) review(k *call) {
 		return
 	} else if ends > c.loop.Now() {
 		next = min(next, ends)
-	} else if ends != 0 {
-		k.to.serving = 0 // another group client's suspect may have ended the leader meanwhile
 	}
 	k.timer.Reset(next - c.loop.Now())
 	c.nextTrial(k.to)
@@ -155,11 +163,16 @@ func (c *Core) nextTrial(d *destination) {
 	}
 	chosen := d.choose(c.loop.Now())
 	for k, next := d.aside.first, (*call)(nil); k != nil; k = next {
-		if next = k.next; chosen[k.suspicion] {
-			c.unqueue(k)
-			k.onTrial, k.suspicion.tried = true, c.loop.Now()
-			d.onTrial++
-			c.offer(k)
+		s := k.suspicion
+		if next = k.next; !chosen[s] {
+			continue
+		}
+		c.unqueue(k)
+		k.onTrial, k.Trial = true, len(chosen) == 1 && s.lost >= suspectAfter
+		s.tried = true
+		d.onTrial++
+		if c.offer(k); k.Trial {
+			return // others with its command would each have to be named
 		}
 	}
 }
@@ -169,17 +182,9 @@ func (c *Core) probe(d *destination) {
 	d.probing = true
 	c.start(d.Group, harmless, func(_ state.Outcome, err error) {
 		c.loop.Defer(func() { c.nextTrial(d) })
-		if d.probing = false; err == ErrTimeout {
-			return
+		if d.probing = false; err != ErrTimeout {
+			d.serving = d.term
 		}
-		// Every group client learns of a new leader at once. If their trials began together, they would all fail by one call.
-		for k := d.aside.first; k != nil && d.greeted != d.term; k = k.next {
-			if s := k.suspicion; s.bar > 0 {
-				s.barEnds = max(s.barEnds, c.loop.Now()+c.loop.Jitter(firstBar))
-				k.timer.Reset(0)
-			}
-		}
-		d.serving, d.greeted = d.term, d.term
 	})
 }
 
@@ -209,7 +214,7 @@ func (d *destination) choose(now time.Duration) map[*suspicion]bool {
 // endTrial is told of a call that has ended, or whose leader has gone.
 func (c *Core) endTrial(k *call) {
 	if d := k.to; k.onTrial {
-		k.onTrial = false
+		k.onTrial, k.Trial = false, false
 		if d.onTrial--; d.onTrial == 0 {
 			c.loop.Defer(func() { c.nextTrial(d) })
 		}

@@ -7,9 +7,19 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// Bug L76. Each rejoin ends a term, and its leader wins the next.
-func TestALeaderThatIsElectedAgainBarsNoCall(t *testing.T) {
-	for last, barred := range map[group.Node]bool{3: false, 1: true} {
+// Bugs QM4 and L76. Node 3 leads when the call is tried. Each rejoin ends a term too, and its leader wins the next.
+func TestOnlyACallThatStandsNamedIsBarred(t *testing.T) {
+	for _, c := range []struct {
+		notices []mail.Verdict
+		next    group.Node
+		barred  bool
+	}{
+		{nil, 3, false},
+		{nil, 1, false},
+		{[]mail.Verdict{mail.Running}, 1, true},
+		{[]mail.Verdict{mail.Running, mail.Returned}, 3, false},
+		{[]mail.Verdict{mail.Running, mail.Returned}, 1, false},
+	} {
 		r := newRig()
 		k := r.calls[1]
 		for i, leader := range three.Nodes() {
@@ -17,12 +27,15 @@ func TestALeaderThatIsElectedAgainBarsNoCall(t *testing.T) {
 		}
 		r.loop.Turn(1, 0)
 		r.hear(mail.Reply{Serial: r.groups[three.ID].owed.last.Serial, Verdict: mail.Answered, Leader: 3, Term: 3}) // the probe
-		if !k.onTrial {
+		if !k.Trial {
 			t.Fatal("the call is not on trial")
 		}
-		r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: last, Term: 4})
-		if bar := k.suspicion.bar; (bar > 0) != barred {
-			t.Errorf("node %d follows node 3, and the call is barred for %v", last, bar)
+		for _, v := range c.notices {
+			r.hear(mail.Reply{Serial: k.Serial, Verdict: v, Leader: 3, Term: 3})
+		}
+		r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: c.next, Term: 4})
+		if bar := k.suspicion.bar; (bar > 0) != c.barred {
+			t.Errorf("after the notices %v, node %d leads, and the call is barred for %v", c.notices, c.next, bar)
 		}
 	}
 }

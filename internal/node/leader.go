@@ -64,6 +64,7 @@ type leader struct {
 
 	highWater highWater
 	outbox    *outbox // nil unless the group has peers
+	trial     *trial  // nil as a rule
 
 	ahead bool    // logged time is far ahead of the clocks; see loggedTime
 	lead  reading // from which it runs on
@@ -364,13 +365,17 @@ func (l *leader) execute(draft *rsm.Draft, e *execution) {
 	e.writes = slices.Grow(e.fewWrites[:0], len(l.next))
 	draft.SavesRoom = l.savesRoom()
 	l.logEra(draft, e)
-	l.outbox.settle(draft, e)
+	free := l.trial == nil
+	if free {
+		l.outbox.settle(draft, e)
+	}
 	taken, room := 0, min(replica.MaxAppend, l.windowRoom())
-	for taken < len(l.next) && e.bytes < room && !draft.Full() && l.executing.MayStep() {
+	for taken < len(l.next) && e.bytes < room && !draft.Full() && l.mayRun(l.next[taken]) && l.executing.MayStep() {
 		request := l.next[taken]
 		taken++
 		before := l.applier.state.Index()
 		o, ok := draft.Add(request.Command)
+		l.ran()
 		switch {
 		case !ok:
 			l.node.reached("write waits for a fetch")
@@ -395,7 +400,9 @@ func (l *leader) execute(draft *rsm.Draft, e *execution) {
 	}
 	l.window.logged += e.bytes
 	l.next = slices.Delete(l.next, 0, taken)
-	l.fireTimers(draft, e)
+	if free {
+		l.fireTimers(draft, e)
+	}
 }
 
 func (l *leader) noteOutcome(e *execution, o state.Outcome) {

@@ -403,8 +403,9 @@ func (ri *readIndex) evaluate(q *read) bool {
 		if twin := ri.twinOf(q); twin != nil {
 			l.node.reached("a read shares its twin's outcome")
 			o, until = twin.outcome, twin.until
-		} else {
+		} else if ok = l.mayRun(q.Request); ok {
 			o, until, ok = s.Evaluate(q.Scope, q.Body)
+			l.ran()
 		}
 	case mail.History:
 		if size := cmp.Or(q.Bytes, state.MaxHistory); q.Feed {

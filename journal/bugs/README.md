@@ -53,7 +53,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
-- [QM4](qm4-a-harmless-call-is-barred.md) A harmless call is held back after leaders have died beside it
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again (partly open)
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
@@ -82,7 +81,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [ZM2](zm2-a-starved-cluster-recovers-late.md) A cluster that is short of processor time recovers late
 - [QO4](qo4-many-machines-on-four-cores.md) On too few cores, 160 machines stop serving (fixed in part)
 - [WF2](wf2-a-chief-that-paused-with-its-zone.md) A chief that keeps pausing with its zone is left late
-- [K280](k280-tests-that-pass-by-their-seeds.md) The tests of K121 pass by their seeds
 
 ## Fixed: lost data and wrong answers
 
@@ -933,6 +931,8 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [CE3](ce3-a-failed-reply-was-blamed-for-leaders.md) After three changes of leader, the retry of an answered write got 504 again
 - [CE4](ce4-a-sale-waits-for-the-rechecks.md) After a restore, a sale waits for nearly all the rechecks (open)
 - [BC12](bc12-homes-and-legs-waited-for-each-other.md) Homes and their legs' routes waited for each other's places
+- [QM4](qm4-a-harmless-call-is-barred.md) A harmless call was held back after leaders had died beside it
+- [K280](k280-tests-that-pass-by-their-seeds.md) Stories passed by their seeds' luck, and hid four bugs
 - [K280](k280-stories-of-sleep-passed-by-luck.md) Stories of sleep passed by their seeds' luck, and a timer hid an outage
 - [CD2](cd2-an-erased-shard-counted-as-behind.md) After a drain, a cluster in a bucket could not be restored in place
 - [CD4](cd4-another-clusters-series-was-pruned.md) `backup --every` pruned another cluster's series before it refused it

@@ -1,11 +1,11 @@
-# QM4. A harmless call is held back after leaders have died beside it
+# QM4. A harmless call was held back after leaders had died beside it
 
-**Open.** It is as old as the fix of [K121](k121-a-call-that-ends-its-worker.md).
+**Found by** the simulator, in one fresh seed of 700, in which 17 leaders came and went in 16 s. One release of a booking was on trial alone as three of them were lost. Ten seconds after the faults, a new call to release that booking was still not sent, while all others were answered.
 
-**Showed** in one fresh seed of 700, in which 17 leaders came and went in 16 s. One release of a booking was on trial alone as three of them were lost. Ten seconds after the faults, a new call to release that booking was still not sent, while all others were answered.
+**Cause.** A group client could not tell a call that ends its leader from one that was only there. The third failed trial barred a command for 19 s, and the fourth for 60.
 
-**Cause.** A group client cannot tell a call that ends its leader from one that was only there. The third failed trial bars a command for 19 s, and the fourth for 60, with up to half as much again.
+**Fix.** [The leader names the call](../decisions/naming-a-fatal-call.md) for as long as it may be running it, and only such a call is barred. To hold a harmless one for over 5 s, two leaders must each die in those 10 ms or so.
 
-**Why it is not fixed.** A shorter bar has a fatal call end a worker every few seconds. To tell the two apart, a worker or its launcher would have to say in which call it ended.
+**Cost.** Such a trial stops its group's other calls for 10 to 20 ms.
 
-**Test.** `sim.TestACallThatLeadersDiedBesideIsSoonAnswered` is expected to fail.
+**Tests.** `groupclient.TestOnlyACallThatStandsNamedIsBarred` and `sim.TestACallThatLeadersDiedBesideIsSoonAnswered`. In the latter the workers used to end inside the call, so it was not harmless. They now die as it arrives.

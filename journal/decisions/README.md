@@ -178,6 +178,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [readers-are-told.md](readers-are-told.md) | pages and streams of the log say how far they have read, and in which lineage; why the last entry is still checked |
 | [late-and-empty-answers.md](late-and-empty-answers.md) | why no late request or empty answer of a bucket spoils a series |
 | [narrow-links-to-a-bucket.md](narrow-links-to-a-bucket.md) | timing by progress; the allowance of slots, and lanes |
+| [naming-a-fatal-call.md](naming-a-fatal-call.md) | a leader names a suspect call, and runs it alone; why not the launcher |
 | [own-tokens.md](own-tokens.md) | a port proves itself before it is sent a token; a library client is a guest; why a worker stays trusted |
 | [tidying-expired-holds.md](tidying-expired-holds.md) | who stores a long sweep; rows that end behind a live one; a search of a long directory |
 | [holes.md](holes.md) | a low disk punches holes in its garbage, since shards that share it cannot all drain; why the mark does not follow the rate |

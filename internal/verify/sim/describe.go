@@ -100,7 +100,7 @@ func describeMessage(message mail.Message) string {
 	case *mail.Request:
 		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "find leader", "upgrade", "accept divergence", "follow", "tail", "remind"), m.Serial, m.Scope, m.ID)
 	case *mail.Reply:
-		return fmt.Sprintf("r%v %s #%d leader=%d term=%d", m.Group, name(m.Verdict, "", "answered", "not leader", "busy", "later", "held", "no room"), m.Serial, m.Leader, m.Term)
+		return fmt.Sprintf("r%v %s #%d leader=%d term=%d", m.Group, name(m.Verdict, "", "answered", "not leader", "busy", "later", "held", "no room", "running", "returned"), m.Serial, m.Leader, m.Term)
 	case *mail.Cue:
 		return fmt.Sprintf("r%v cue %x for %d", m.Group, m.Nonce, m.Leader)
 	case *mail.CuedTime:

@@ -21,24 +21,40 @@ type deadly struct {
 }
 
 func (m *deadly) Apply(tx state.Tx, command []byte) []byte {
-	if leader := m.s.r.leader; bytes.HasSuffix(command, []byte("fatal")) || string(command) == fatalTimer {
-		if !m.cured && !leader.paused {
-			m.ends++
-			if leader.pause(false); !m.hangs { // nothing of this turn leaves
-				m.s.after(0, leader.kill)
-			}
-		}
+	if bytes.HasSuffix(command, []byte("fatal")) || string(command) == fatalTimer {
+		m.end()
 	}
 	return m.errandLedger.Apply(tx, command)
+}
+
+func (m *deadly) Query(tx state.Tx, query []byte) []byte {
+	if bytes.HasSuffix(query, []byte("fatal")) {
+		m.end()
+	}
+	return m.errandLedger.Query(tx, query)
+}
+
+func (m *deadly) end() {
+	if leader := m.s.r.leader; !m.cured && !leader.paused {
+		m.ends++
+		if leader.pause(false); !m.hangs { // nothing of this turn leaves
+			m.s.after(0, leader.kill)
+		}
+	}
 }
 
 // fatalTimer is the command of the timer that "clear-later 1 2" sets.
 const fatalTimer = "clear 1 2\n"
 
-func (s *service) sendErrand(body string) {
-	op := &operation{route: s.r, Request: mail.Request{Verb: mail.Write}}
-	op.Command = state.Command{Scope: errandScope, ID: s.r.nextKey(), Body: []byte(body)}
+func (s *service) sendErrand(body string) { s.send(mail.Write, body) }
+
+func (s *service) send(verb mail.Verb, body string) *operation {
+	op := &operation{route: s.r, Request: mail.Request{Verb: verb}}
+	if op.Command = (state.Command{Scope: errandScope, Body: []byte(body)}); verb == mail.Write {
+		op.ID = s.r.nextKey()
+	}
 	s.begin(op, s.gateways[0], func() {})
+	return op
 }
 
 // besideFatal has trouble begin, and demands that the writes of the next 20 s are each answered in time. No caller gives up.
@@ -78,6 +94,9 @@ func TestACallThatHangsOrEndsItsWorkerStopsNoOther(t *testing.T) {
 		if err := besideFatal(t, hangs, 16, func(s *service) { s.sendErrand("fatal") }); err != nil {
 			t.Errorf("if it hangs is %t: %v", hangs, err)
 		}
+		if err := besideFatal(t, hangs, 16, func(s *service) { s.send(mail.Read, "fatal") }); err != nil {
+			t.Errorf("if it is a read, and it hangs is %t: %v", hangs, err)
+		}
 	}
 }
 
@@ -96,11 +115,12 @@ func TestATimerThatHangsOrEndsItsWorkerStopsNoCall(t *testing.T) {
 	}
 }
 
-// What is left of K121 for one call. In about one run of 25, a gateway tries a harmless call twice just as the other
-// tries the fatal one, and bars it. So TestACallThatHangsOrEndsItsWorkerStopsNoOther fails with some dice too.
+// Bug K280. In about one run of 25, a gateway tried a harmless call twice just as the other tried the fatal one, and barred it.
 func TestACallThatHangsNeverHoldsUpAnother(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, "K121", "another write has no answer", besideFatalFor(t, 500, true, 16, func(s *service) { s.sendErrand("fatal") }))
+	if err := besideFatalFor(t, max(scaled(50), 4), true, 16, func(s *service) { s.sendErrand("fatal") }); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestManyDifferentCallsThatHangStopNoOther(t *testing.T) {
@@ -175,19 +195,24 @@ func TestAReplyOrRecheckThatHangsOrEndsItsWorkerStopsNoCall(t *testing.T) {
 // Bug QM4. The call is harmless. Leaders happen to die just as they are sent it, and then no more do.
 func TestACallThatLeadersDiedBesideIsSoonAnswered(t *testing.T) {
 	t.Parallel()
-	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 4, errands: true}.play(t, func(s *service) {
-		m := &deadly{s: s}
-		s.program = programOf(m)
-		s.killWorkers()
-		s.call(hold, recovery)
-		s.sendErrand("fatal")
-		if !s.runFor(patience, func() bool { return m.ends >= 5 }) {
-			t.Fatalf("only %d leaders have died", m.ends)
+	const deaths, unlucky = 6, "unlucky"
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 4, errands: true}.serve(t, func(s *service) {
+		s.sendErrand(unlucky)
+		for range deaths {
+			k := s.r.leader
+			deliver := k.deliver
+			k.deliver = func(letter []byte) {
+				if bytes.Contains(letter, []byte(unlucky)) {
+					s.after(0, k.kill)
+				} else {
+					deliver(letter)
+				}
+			}
+			if !s.runFor(patience, func() bool { return k.dead && s.r.leader != k }) {
+				t.Fatal("a leader has not been sent the call, or has no successor")
+			}
 		}
-		m.cured = true
 		s.call(hold, recovery)
-		s.sendErrand("fatal") // its caller asks again, at the same gateway
-		s.await(recovery, s.r.operations[len(s.r.operations)-1:])
+		s.await(recovery, []*operation{s.send(mail.Write, unlucky)}) // its caller asks again, at the same gateway
 	})
-	knownissue.Expect(t, "QM4", "has no answer after 5s", err)
 }

@@ -104,6 +104,21 @@ func TestSlowParts(t *testing.T) {
 	}
 }
 
+// Bug K280. The leader's machine runs while all the others are stopped, so only its round trips are long.
+func TestAWorkerThatStuttersOutOfStepIsNoSlowerThanItsCrew(t *testing.T) {
+	t.Parallel()
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 3}.serve(t, func(s *service) {
+		leader, _ := s.roles()
+		for _, h := range s.hosts {
+			h.slowness = stuttering
+		}
+		s.machineOf(leader).slowness.phase = stutterPeriod / 2
+		if w := s.measure(20, 15*time.Second); w.elections > 0 || w.launches > 0 {
+			t.Error(w)
+		}
+	})
+}
+
 // delays returns how late a slow host's packets leave, from the least, if it sends one
 // at each interval. They must stay in order.
 func delays(t *testing.T, s slowness, interval time.Duration) (late []time.Duration) {

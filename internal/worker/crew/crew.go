@@ -5,6 +5,9 @@
 // mailbox server's. The last is the same for the whole crew. So a worker whose lag is far
 // above the others' is slow, and if everything is slow nobody is.
 //
+// Where most workers keep stopping, a round trip is short between two that happen to stop together, and
+// long between any others. So as much of it as their stops may explain is no part of a lag.
+//
 // Round trips are timed by pulses, which ride in letters that go anyway. Those pass only
 // between leaders and followers, and cannot show which end is at fault. So a worker with
 // a long lag starts a survey, in which all mail all for a moment. A healthy crew has none.
@@ -26,6 +29,8 @@ import (
 const (
 	// longLag is the least lag that shows in a write's wait.
 	longLag = health.Retry / 10
+	// A round trip may wait out a stop at each end, and a stop is about three times the lateness that it causes.
+	stopsPerTrip = 2 * 3
 	// pulseEvery is the least time between two pulses to one worker.
 	pulseEvery = health.Retry / 2
 	// A survey lasts for enough pulses to fill most of a health.Latency.
@@ -90,6 +95,7 @@ type worker struct {
 	last      mail.Pulse    // that came from it
 	heard     time.Duration // when
 	surveying time.Duration // when it last said that it was in a survey
+	lag, late time.Duration // as it then said. One that is idle forgets its lateness once its own survey has ended.
 	slow      bool          // by the last survey
 }
 
@@ -124,7 +130,7 @@ func (m *Monitor) Mailing(to group.Node) {
 	w.pulsed = now
 	m.cfg.Outbox.Send(w.address, &mail.Pulse{
 		From: m.cfg.Slot.Node, Sent: now + m.origin, Echo: w.last.Sent, Held: now - w.heard,
-		Lag: m.Lag(), Survey: max(m.surveyUntil-now, 0),
+		Lag: m.Lag(), Late: m.lateness.Average(), Survey: max(m.surveyUntil-now, 0),
 	})
 }
 
@@ -149,7 +155,7 @@ func (m *Monitor) Receive(p *mail.Pulse) {
 		}
 	}
 	if p.Survey != 0 {
-		w.surveying = now
+		w.surveying, w.lag, w.late = now, p.Lag, p.Late
 	}
 	if p.Survey > surveyFor/2 && m.rested() {
 		m.startSurvey(min(p.Survey, surveyFor))
@@ -246,7 +252,23 @@ func (m *Monitor) Allowance() time.Duration {
 func (m *Monitor) LongestTrip(to group.Node) time.Duration { return m.workers[to].roundTrip.Longest() }
 
 // Lag returns this worker's lag.
-func (m *Monitor) Lag() time.Duration { return m.lateness.Average() + m.RoundTrip() }
+func (m *Monitor) Lag() time.Duration {
+	return m.lateness.Average() + max(m.RoundTrip()-stopsPerTrip*m.usualLateness(), 0)
+}
+
+// usualLateness returns how late the timers of a majority of the crew have run, in a survey that is under way or has just ended.
+func (m *Monitor) usualLateness() time.Duration {
+	var late [group.MaxNodes]time.Duration
+	for n := range m.nodes {
+		if w := &m.workers[n]; n == m.cfg.Slot.Node {
+			late[n-1] = m.lateness.Average()
+		} else if m.now() < w.surveying+health.Absence {
+			late[n-1] = w.late
+		}
+	}
+	slices.Sort(late[:m.cfg.Size])
+	return late[(m.cfg.Size-1)/2]
+}
 
 // checkLag starts a survey if this worker's lag is long, and the last survey does not explain it.
 // The explanation holds even if the lag has been short since. Under congestion a lag swings
@@ -291,7 +313,7 @@ func (m *Monitor) judge() {
 		case n == m.cfg.Slot.Node:
 			lags[n] = m.Lag()
 		case w.surveying != 0 && m.now() < w.surveying+surveyFor/2:
-			lags[n] = w.last.Lag
+			lags[n] = w.lag
 		default:
 			continue
 		}

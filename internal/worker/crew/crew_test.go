@@ -121,6 +121,22 @@ func TestWhenAllAreSlowNoneIs(t *testing.T) {
 	}
 }
 
+// Bug K280. The others' surveys end first, and being idle they forget how late they were.
+func TestAVerdictGoesByWhatTheSurveyHasShown(t *testing.T) {
+	r := newRig()
+	r.lag(func(group.Node) bool { return true })
+	m := r.monitors[1]
+	r.run(time.Minute / 2)
+	m.startSurvey(surveyFor)
+	for n := group.Node(2); n <= 5; n++ {
+		m.Receive(&mail.Pulse{From: n, Lag: m.Lag(), Survey: ms})
+		m.Receive(&mail.Pulse{From: n, Lag: ms})
+	}
+	if m.judge(); m.Slow(1) {
+		t.Error("it is slow, with the lag that all had")
+	}
+}
+
 func TestSlownessThatComesWithTheLeadershipMovesItOnce(t *testing.T) {
 	r := newRig()
 	r.lag(func(n group.Node) bool { return n == r.leader })
