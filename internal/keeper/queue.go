@@ -49,6 +49,7 @@ type launch struct {
 	invocation string
 	at         time.Duration
 	launcher   *launcherState
+	retry      bool // the slot's last launch has failed
 }
 
 // pressing reports whether the crew cannot serve without it.
@@ -68,7 +69,7 @@ type queue struct {
 	reading       int                   // partitions in running counterReads
 	pressing      int                   // launches for a quorum that are not yet accepted
 	launching     int                   // launches that have not been heard from
-	awaited       int                   // those of them that are for a quorum
+	awaited       int                   // those of them that are for a quorum, and are likely to be
 	window        window
 	lastStart     time.Duration // how long the launch that was heard from last had taken
 	lastDeath     time.Duration
@@ -132,7 +133,7 @@ func (q *queue) count(s *slot, sign int) {
 	if s.launching() {
 		q.launching += sign
 		s.launch.launcher.starting += sign
-		if s.launch.pressing() {
+		if s.launch.pressing() && !s.launch.retry {
 			q.awaited += sign
 		}
 	}
@@ -328,7 +329,7 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 
 func (k *Keeper) launch(s *slot, at *launcherState) {
 	o, reason, backoff, leaving := k.orders(s, at), s.launch.reason, k.reasonToMove(s), s.holder
-	s.launch.invocation, s.launch.at, s.launch.launcher = o.Invocation, k.loop.Now(), at
+	s.launch.invocation, s.launch.at, s.launch.launcher, s.launch.retry = o.Invocation, k.loop.Now(), at, s.failures > 0
 	k.transition(s, asking, reason)
 	s.settle() // for the newcomers in its orders
 	k.ask(at, o, func(err error) {

@@ -230,3 +230,18 @@ func TestAKeeperThatStartsAfterAKillHasNoWindow(t *testing.T) {
 	w.untilALaunch()
 	w.until("705 launches", 2*health.Doubt, func() bool { return len(w.launches) >= 705 })
 }
+
+// Bug K280. Another crew's launches are never heard from, so to wait for them is no use.
+func TestNoSuccessorWaitsForAQuorumWhoseLaunchesKeepFailing(t *testing.T) {
+	w := newWorld(t, 2, 1, 10)
+	k := w.steady()
+	lost, other := w.groups[len(w.groups)-1], w.groups[len(w.groups)-2]
+	w.swallow = 1000
+	for _, n := range lost.Nodes() {
+		w.worker(lost.Crew, n).exit(false)
+	}
+	w.until("its launches are given up", 10*time.Second, func() bool { return k.totals.Unheard >= 5 })
+	w.worker(other.Crew, 2).paused = true
+	w.until("a worker is given up", 5*time.Second, func() bool { return k.totals.Silent > 0 })
+	w.until("its successor is launched", health.Doubt, k.crews[other.Crew].slots[1].launching)
+}
