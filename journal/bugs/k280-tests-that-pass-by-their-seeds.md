@@ -1,32 +1,30 @@
-# K280. The tests of K121 pass by their seeds (open, as part of K121)
+# K280. Stories passed by their seeds' luck
 
-**Found by** a model tester, who ran the simulator's stories with other dice: another second word for the generator in `dice.go`.
+**Found by** a model tester, who ran the simulator's stories with other dice: another second word for the generator in `dice.go`. A442's test passed with each of 20 sets.
 
-**A442's test** passed with each of 20 other sets of dice.
+## Four bugs in the product
 
-**K121's two tests** failed with 11 of 60 sets, always where the machine hangs. They are unchanged, and pass with their own dice. So about one change in five that shifts the dice will fail one of them, for one of these reasons.
+| story | failed with | cause | fix | now passes with |
+|---|--:|---|---|--:|
+| one call hangs | 5 sets of 60 | A harmless call's trials fell together with another gateway's of the fatal call, and it was barred. | [The leader names the call.](../decisions/naming-a-fatal-call.md) | 300 seeds |
+| one timer hangs | 6 of 60 | The keeper held a hung worker's successor back for 2.2 s while any quorum's start was awaited. In these stories the catalog's workers never start. | It waits for no slot whose last launch has failed. | 300 seeds |
+| `TestSlowParts`, where all stutters | 5 of 16 | A worker that stopped out of step with all its crew had long round trips to each, and seemed slow. | A pulse says how late its sender's timers run. Six times the crew's usual lateness is taken off a round trip. | 40 sets |
+| the same | | An idle worker forgets its lateness when its survey ends. One whose survey ended later compared itself with that. | It goes by what each said during the survey. | |
 
-| test | cause |
-|---|---|
-| one call hangs | A second gateway is given the fatal call, and must find it anew. A harmless call at the first has outlasted the same leaders. Both gateways hear of each new leader together, so their first trials always fall together, and their second now and then. The harmless call is then barred for 2.4 s. |
-| one timer hangs | Four leaders hang, and their successors each wait 2.2 s. The keeper holds back a spare while any quorum's start is awaited, and in these stories the catalog's workers never start. |
+**What failed.** Taking off twice the crew's longest lateness left 6 sets of 40. A survey's timer is set as its worker wakes, so it sees at most half of a stop.
 
-**Tried.** With that wait taken out, the timer's test passed with all 60 sets, and the call's still failed with 5. We left the wait, which lets quorums start first on crowded cores.
-We did not try more jitter for the trials. By our reckoning it only changes who is late: if the fatal call goes first, the harmless one waits for one more leader.
-Gateways would have to share what they suspect.
+**Cost.** A pulse has one more number. Where a crew's timers run 2 ms late, a machine's network must be 12 ms slower than before to be avoided. In a storm, spares no longer wait for quorums' second launches.
 
-**Test.** `sim.TestACallThatHangsNeverHoldsUpAnother` searches the seeds until a write is late, and is expected to fail.
+**Tests.** `sim.TestACallThatHangsNeverHoldsUpAnother`, `keeper.TestNoSuccessorWaitsForAQuorumWhoseLaunchesKeepFailing`, `sim.TestAWorkerThatStuttersOutOfStepIsNoSlowerThanItsCrew` and `crew.TestAVerdictGoesByWhatTheSurveyHasShown`.
 
-## The other stories
-
-All were run with one other set of dice, and five tests failed. None showed a new bug in the product.
+## Tests that were wrong
 
 | test | cause | now |
 |---|---|---|
 | `TestAReplayOutlasts…`, two | In one seed the replay was over when the fault came. | Another seed takes its place. |
 | `TestTrustedDisksThatHaveGoneBackLoseNoWrite` | Either of two checks sees K108's loss first. It named one, and failed with nine sets of 16. | It takes either. |
-| `TestAHoldInDoubtEndsOnTimeAfterItsRouteHasMadeRoom` | Its control fails with three sets of 16. We take that for TZ1's other trigger: none of the next workers is on the leader's machine. | Unchanged. |
-| `TestSlowParts`, where all stutters | One election in ten routes, where it allows none. It was not traced. | Unchanged. |
+| `TestAHoldInDoubtEndsOnTimeAfterItsRouteHasMadeRoom` | Its control failed with three sets of 16. The trace showed TZ1's other trigger: none of the next workers was on the leader's machine. | The first of them is put there, with and without the reboot. It passes with 61 sets. |
+| `TestAReplyOrRecheckThatBreaksALimitIsShownAndTriedAgain` | A scope with letters is retired by its last reply. If no client had seen a later index, the check of linearizability had no place for a `retired`, and called a right answer unsafe. | Such an answer is placed at or after the log's retirement. |
 
 **Two tests staged no fault at all.** `TestAReplayWhoseLeaderIsKilledIsInTime` and `TestAReplayWhoseDiskFillsIsInTime` struck after 3 s, and the replay had become quicker than that.
 They now strike after 2 s, count the seeds in which they did, and pass with each of twelve sets.

@@ -54,6 +54,12 @@ func (r *route) witnesses() (all []*witness) {
 				op.outcome = first
 			}
 		}
+		// A scope with letters is retired by the last one's reply, which no client has seen.
+		if retires := func(m *model) bool { return m.scope(op.Scope).retired }; op.outcome.Status == state.Retired {
+			if i := slices.IndexFunc(r.models, retires); i >= 0 {
+				op.place = r.models[i].index
+			}
+		}
 		if op.outcome.Status != 0 && op.outcome.Status != state.Expired && !op.lists() {
 			all = append(all, op)
 		}
@@ -133,6 +139,9 @@ func specification(logged []*model) porcupine.Model {
 				if d := set.scope(op.Scope).last; op.changes() && d != nil && d.Index == got.Index {
 					m.leaps = d.leaps // a leap takes no index, so the model at this one may have a later one
 				}
+			}
+			if got.Status == state.Retired {
+				m = m.withTimers(logged, op.place)
 			}
 			var want state.Outcome
 			if op.Verb == mail.Read {

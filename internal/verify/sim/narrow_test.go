@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -105,10 +106,14 @@ func losesLong(w *world, bad *host) { w.director = narrowLink{w, bad, map[socket
 
 // besideABadMachine has six routes take writes for forty seconds after a fault of one machine, and reports one that was late.
 func besideABadMachine(t *testing.T, seed uint64, catalog bool, fault func(w *world, bad *host)) error {
+	opt := options()
+	if *traced {
+		opt.Trace = os.Stdout
+	}
 	w := newWorld(newDice(seed), plan{
 		sizes: slices.Repeat([]int{5}, 6), nodesPerWorker: 6, keepers: 1, scale: 1, retention: time.Hour, wary: true, catalog: catalog,
 		lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
-	}, options())
+	}, opt)
 	w.launchers = w.launchers[:len(w.shards)]
 	for i, l := range w.launchers {
 		w.shards[i].host = l.host

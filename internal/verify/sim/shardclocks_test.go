@@ -27,6 +27,7 @@ func sleepOnAHoldBeside(t *testing.T, others, withShards int, reboots bool) (err
 		}
 		d.putShardsOn(own[:withShards]...)
 		began, b := d.now, d.holdFor(ttl)
+		stamped := d.r.leader.clock()
 		for _, r := range d.routes[1:] {
 			d.runFor(recovery, nil)
 			d.askNow(r.operation("s1", readOfSeats), 0)
@@ -40,6 +41,10 @@ func sleepOnAHoldBeside(t *testing.T, others, withShards int, reboots bool) (err
 			own[0].boots++
 			own[1].boots++
 			d.killWorkers()
+		}
+		if others > 0 { // or whether the leader's machine has one of the next workers, which is TZ1's other trigger, is left to chance
+			d.demand("the route wakes for its hold", ttl, func() bool { return len(d.workers) > 0 })
+			d.workers[0].host.clock = stamped
 		}
 		d.runFor(began+ttl+recovery-d.now, nil)
 		if d.stateOf(b) != ledger.Expired {
