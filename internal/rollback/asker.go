@@ -122,7 +122,7 @@ func (a *Asker) Seat(c Circle) {
 		a.byHost[o.Host] = o
 	}
 	if len(c.Seats) == 0 {
-		a.petitioning.pause = 0
+		a.petitioning.pause, a.petitioning.took = 0, 0
 	}
 	for i, seat := range c.Seats {
 		for _, host := range seat {
@@ -211,8 +211,8 @@ func (a *Asker) Hear(now time.Duration, got *Answer, byCall bool) {
 		s.learn(p.Standings[0].Mark, got.Findings[0])
 		a.hearLook(now, p, s, got)
 	default:
-		if p.hear(now, s, got); p.Duty == ToCensus {
-			a.keepStep(now, s.peer, got)
+		if p.hear(now, s, got); p.Duty == ToCensus && len(a.seats) > 0 {
+			a.keepStep(now, p.began, s.peer, got)
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (a *Asker) tendCanvass(now time.Duration, calls uint64) (again time.Duratio
 // But a lost zone passes for one too, and its elections need several canvasses in a row.
 func (a *Asker) canvassCost() time.Duration {
 	cost := canvass.after(len(a.members) + len(a.circle.Rest))
-	return max(cost, min(cost*(1+a.petitioning.pause/canvassYield), maxYield))
+	return max(cost, min(cost*(1+a.Pause()/canvassYield), maxYield))
 }
 
 // debtAt returns what is owed at a new cost. The canvasses of an overload must not hold up those that follow it.

@@ -54,28 +54,37 @@ func (a *Asker) tendCensus(now time.Duration, calls uint64) (again time.Duration
 		return stragglerPoll
 	case calls > c.covered && len(c.open) < maxPetitions && now >= c.next:
 		a.petition(now, calls)
-		c.covered, c.last, c.next = calls, now, now+a.censusGap()
+		c.covered, c.last = calls, now
+		a.aimAt(c.next)
 	}
 	return 0
 }
 
 func (a *Asker) censusGap() time.Duration {
-	return census.after(len(a.members)+len(a.circle.Rest)+1) + a.petitioning.pause
+	return census.after(len(a.members)+len(a.circle.Rest)+1) + a.Pause()
 }
 
-// keepStep is told of a chief's answer. The next petition is timed for its next census, unless the last was.
-func (a *Asker) keepStep(now time.Duration, chief *peer, got *Answer) {
+// Pause is by how much the shard asks less often, because of an overload. A chief that is too busy to answer cannot name one.
+func (a *Asker) Pause() time.Duration {
+	return max(a.petitioning.pause, (a.petitioning.took-3*Prompt)/3)
+}
+
+// aimAt times the next petition. One that left at some moment would be just in time for a census.
+func (a *Asker) aimAt(moment time.Duration) {
+	gap := a.censusGap()
+	a.petitioning.next = onGrid(moment, a.petitioning.last+gap/2, gap)
+}
+
+// keepStep is told of a chief's answer to a petition. That took as long to get there as the next will.
+func (a *Asker) keepStep(now, asked time.Duration, chief *peer, got *Answer) {
 	c := &a.petitioning
 	if got.Stutters {
 		chief.stutteredAt = now
 	}
-	if chief.reportedAt, c.pause = now, got.Pause; got.Next <= 0 {
-		return
-	}
-	gap := a.censusGap()
-	if c.next = now + got.Next - min(a.roundTrip, gap/2) - censusLead; c.next < c.last+gap/2 {
-		c.next += gap
-	}
+	// If it was only held up, the shards all come back to it now.
+	delete(c.failedAt, chief)
+	chief.reportedAt, c.pause = now, got.Pause
+	a.aimAt(asked + got.Next - censusLead)
 }
 
 // petition asks for a census, which can clear some calls.
@@ -83,7 +92,7 @@ func (a *Asker) petition(now time.Duration, calls uint64) {
 	c := &a.petitioning
 	// In an overload the shards must not scatter among chiefs, each of which would ask every machine.
 	pace := census
-	if pace.patience = max(pace.patience, min(4*c.took, Longest)); a.isOverloaded(now) {
+	if pace.patience = max(pace.patience, min(4*c.took, Longest)); c.pause > 0 && a.isOverloaded(now) {
 		pace.patience = Longest
 	}
 	p := a.begin(now, Question{Duty: ToCensus, Standings: a.standingForAll()}, []*peer{a.chief(now)}, pace.expecting(c.took))
@@ -102,6 +111,10 @@ func (a *Asker) weighCensus(now time.Duration, p openPetition) {
 	case p.Standings[0].Run != a.own.Run: // the later run may be the shard's own
 		c.covered = 0
 	default:
+		// A chief has more to do than other machines, so a few slow looks do not show that it is far.
+		if c.took < 2*Prompt {
+			p.first.slowSince = now
+		}
 		//guard:only-census-that-finds-nothing-clears-calls skip
 		a.weigh(p.found[0])
 		if c.cleared = max(c.cleared, p.calls); p.Standings[0].Mark.Step >= c.spread.Step { // censuses overtake each other
@@ -116,7 +129,7 @@ func (a *Asker) chief(now time.Duration) *peer {
 	// In an overload any chief is slow, and each one more would make it worse. So slowness does not count, and silence not for long.
 	if a.isOverloaded(now) {
 		there := slices.DeleteFunc(slices.Clone(a.chiefs), func(o *peer) bool {
-			return now-failedAt(o) <= Longest || o.isMute(now) && o.isUnheard(now)
+			return now-failedAt(o) <= Longest || o.isUnheard(now) && (o.isMute(now) || now-failedAt(o) <= Remembered)
 		})
 		if len(there) > 0 {
 			// One that stutters has found the others quick, so it is no overload that slows it.
@@ -126,7 +139,7 @@ func (a *Asker) chief(now time.Duration) *peer {
 	all := slices.Concat(a.chiefs, a.members)
 	heard := slices.DeleteFunc(slices.Clone(all), func(o *peer) bool { return o.isMute(now) })
 	prompt := slices.DeleteFunc(slices.Clone(heard), func(o *peer) bool {
-		return !slices.Contains(a.chiefs, o) || o.isFar() || o.stutters(now)
+		return !slices.Contains(a.chiefs, o) || o.isFar() || o.stutters(now) || o.datagramAt == never && o.hasOwed(now, Late)
 	})
 	for _, o := range slices.Concat(prompt, heard) {
 		if now-failedAt(o) > Remembered {

@@ -10,7 +10,7 @@ import (
 )
 
 // relayed is a cluster that a chief cannot ask without relays.
-const relayed = 2 * SectionSize
+const relayed = maxDirect
 
 // relayBy has the bystander's section asked through the bystander, or else through another, which it returns.
 func (w *world) relayBy(itself bool) *machine {
@@ -418,5 +418,32 @@ func TestAChiefHasOnlyAFewCensusesUnderWay(t *testing.T) {
 	}
 	if asked := w.machines[12].asked; asked != maxRounds {
 		t.Errorf("%d censuses have begun, and none is over", asked)
+	}
+}
+
+// Bug BH3. A shard that has just started has heard from neither.
+func TestDeadChiefsHoldUpANewShardOnlyOnce(t *testing.T) {
+	w := newLargeWorld(t, 24)
+	for _, m := range w.circle.Chiefs[:2] {
+		w.byHost[m.Host].delay = time.Hour
+	}
+	if !w.clears(3 * Late) {
+		t.Error("the first call still waits")
+	}
+}
+
+// The shards must not be split among chiefs for longer than they need, since each asks every machine.
+func TestShardsComeBackToAChiefThatWasHeldUp(t *testing.T) {
+	w := newLargeWorld(t, 24)
+	w.staysBusy()
+	w.pass(2*Longest - census.patience - Late)
+	w.chief().pause = Longest
+	if w.pass(census.patience + 2*Prompt); w.asker.chief(w.now).Host == w.chief().Host {
+		t.Error("the shard still waits for it")
+	}
+	w.chief().pause = 0 // it goes on at the next second
+	w.pass(Late)
+	if _, chiefs := w.traffic(Longest); chiefs != 1 || w.chief().petitioned == 0 {
+		t.Errorf("%d chiefs are asked, and the first %d times", chiefs, w.chief().petitioned)
 	}
 }

@@ -31,7 +31,7 @@ type Answer struct {
 	Number   uint64
 	Findings []Finding
 
-	// Next is only for a census. A chief says how soon it may begin another, and a relay how soon half its section answered.
+	// Next is only for a census. A chief says how long after the petition came another is due, and a relay how long after the first half its section answered.
 	Next time.Duration
 	// Pause is by how much a chief's censuses are further apart than usual, because of an overload.
 	Pause time.Duration

@@ -84,8 +84,11 @@ func (o *peer) isFar() bool { return o.slowUntil-o.slowSince > 3*Longest/2 }
 
 // isMute reports whether the machine has left its last look unanswered.
 func (o *peer) isMute(now time.Duration) bool {
-	return o.failed && now-o.datagramAt > Late || o.owing != never && now-o.owing > looks.patience
+	return o.failed && now-o.datagramAt > Late || o.hasOwed(now, looks.patience)
 }
+
+// hasOwed reports whether the machine has owed the answer to a look for longer than some time.
+func (o *peer) hasOwed(now, d time.Duration) bool { return o.owing != never && now-o.owing > d }
 
 // isUnheard reports whether datagrams may not be reaching it. Otherwise it is only late, and a call would add to its load.
 func (o *peer) isUnheard(now time.Duration) bool { return now-o.datagramAt > Longest }

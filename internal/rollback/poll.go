@@ -1,6 +1,9 @@
 package rollback
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // maxAsked bounds the machines of a poll. A question's number is its poll's, plus its machine's place.
 const maxAsked = 1 << 16
@@ -13,21 +16,27 @@ type poll struct {
 	to             []slot
 	left           int           // that have neither answered nor been done without
 	heardAt        time.Duration // when the last answer came
+	quickest       time.Duration // how long the first took
 
-	// usual is how long half of the machines took to answer or be done without, or half of those that a relay asked.
+	// usual is how long half of the machines took to answer or be done without, beyond the quickest. Or a relay has said so of its own.
 	usual time.Duration
-	// nearly is how long all but one took, or the relay.
+	// nearly is how long all but the slowest few took, or the relay.
 	nearly time.Duration
 
 	found  []Finding
 	first  *peer // to have answered
 	over   bool  // so those two no longer change
 	isLook bool  // its questions show how prompt a machine is
+
+	earlier []*poll   // that were asking the same of the same machines when it began
+	carried standings // those that a later poll has asked about again
 }
 
 type slot struct {
 	*peer
 	due           time.Duration // from the poll's beginning
+	again         time.Duration // likewise, less the round trip
+	answeredLater standings     // in a later poll
 	ended, called bool
 	heard         bool
 	answered      bool // a look, though it may not vouch for the shard's clock
@@ -47,6 +56,8 @@ type poller struct {
 	peers map[[2]string]*peer // by host and address
 	polls map[uint64]*poll    // by number
 	order []*poll
+	// pursued are the polls of censuses that were open when the last began.
+	pursued []*poll
 }
 
 func newPoller(post Post, draw func() uint64) poller {
@@ -77,7 +88,7 @@ func (r *poller) open(now time.Duration, q Question, to []*peer, pace pace) *pol
 	q.Number = r.draw() * maxAsked
 	p := &poll{Question: q, pace: pace, began: now, to: make([]slot, len(to)), left: len(to), found: make([]Finding, len(q.Standings))}
 	for i, o := range to {
-		p.to[i] = slot{peer: o, due: pace.patience}
+		p.to[i] = slot{peer: o, due: pace.patience, again: pace.again}
 	}
 	if r.polls[q.Number] = p; pace != canvass { // whose calls may take longer
 		r.forgetSoon(now, p)
@@ -129,8 +140,15 @@ func (p *poll) hear(now time.Duration, s *slot, a *Answer) {
 	if p.over || len(a.Findings) != len(p.found) {
 		return
 	}
-	if join(p.found, a.Findings); p.first == nil {
-		p.first = s.peer
+	join(p.found, a.Findings)
+	p.settleEarlier(now, int(a.Number-p.Number), a)
+	p.take(now, s, a)
+}
+
+// take is told that a machine has answered for every standing.
+func (p *poll) take(now time.Duration, s *slot, a *Answer) {
+	if p.first == nil {
+		p.first, p.quickest = s.peer, now-p.began
 	}
 	if s.heard, p.heardAt = true, now; p.Duty == ToRelay {
 		p.usual = a.Next
@@ -162,6 +180,11 @@ func (r *poller) begin(now time.Duration, q Question, to []*peer, pace pace) *po
 		}
 		r.send(now, p, i)
 	}
+	r.pursued = slices.DeleteFunc(r.pursued, func(e *poll) bool { return e.over })
+	for _, e := range r.pursued {
+		p.carry(e)
+	}
+	r.pursued = append(r.pursued, p)
 	return p
 }
 
@@ -169,10 +192,7 @@ func (r *poller) begin(now time.Duration, q Question, to []*peer, pace pace) *po
 func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 	waited := now - p.began
 	// It asks again soon if another machine has answered, so that a loss is likelier than an overload.
-	again := waited >= p.again && (p.first != nil || waited >= Prompt)
-	if again {
-		p.again = 2 * waited
-	}
+	repeats := p.carried != p.all() && (p.first != nil || waited >= Prompt)
 	for i := 0; i < len(p.to) && p.left > 0; i++ {
 		s := &p.to[i]
 		if s.ended {
@@ -183,21 +203,29 @@ func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 		if !s.called && (s.served > 0 && s.isUnheard(now) || tries) {
 			r.call(now, p, i)
 		}
+		// No answer is overdue before a round trip, but a machine that has little time needs its tries.
+		overdue := waited
+		if s.due == p.patience || p.earlier != nil {
+			overdue -= p.quickest
+		}
 		switch {
 		//guard:census-gives-each-machine-its-time true
 		case waited >= s.due:
 			p.refuse(s)
-		//guard:census-repeats-summons-that-may-be-lost again && false
-		case again:
+		//guard:census-repeats-summons-that-may-be-lost false
+		case repeats && overdue >= s.again:
+			s.again = 2 * overdue
 			r.send(now, p, i)
 		}
 	}
-	if p.usual == 0 && p.left <= len(p.to)/2 {
-		p.usual = waited
+	if p.usual == 0 && p.left <= len(p.to)/2 && p.Duty == ToMeet {
+		p.usual = max(waited-p.quickest, 1)
 	}
-	if p.nearly == 0 && p.left <= min(1, len(p.to)-1) {
+	if p.nearly == 0 && p.left <= min(1+len(p.to)/32, len(p.to)-1) {
 		p.nearly = waited
 	}
-	p.over = p.left == 0
+	if p.over = p.left == 0; p.over {
+		p.earlier = nil
+	}
 	return p.over
 }

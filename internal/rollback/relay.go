@@ -10,15 +10,17 @@ import (
 const (
 	// SectionSize is how many machines a relay asks, on average.
 	SectionSize = 32
+	// maxDirect is how many a chief asks itself. Relays cost a round trip, which is longer than it takes to send so many.
+	maxDirect = 4 * SectionSize
 	// maxRounds is how many rounds of censuses a chief may have under way.
-	maxRounds = 4
+	maxRounds = 8
 	// lagRounds is about how many censuses a chief averages, so that a hiccup does not pass for an overload.
-	lagRounds = 8
+	lagRounds = 4
 )
 
-// sectionsOf returns how many sections a cluster has. Relays cost a round trip, so a chief asks two sections' worth itself.
+// sectionsOf returns how many sections a cluster has.
 func sectionsOf(machines int) int {
-	if machines <= 2*SectionSize {
+	if machines <= maxDirect {
 		return 1
 	}
 	return machines/SectionSize + 1
@@ -48,6 +50,7 @@ type Relay struct {
 	rounds  int             // under way
 	next    time.Duration   // when another may begin
 	lag     time.Duration   // of the last few censuses
+	gauged  time.Duration   // when the last of those was over
 	through map[int]string  // the relay of each section
 	stutter stutterGauge
 }
@@ -59,12 +62,12 @@ type job struct {
 
 type petition struct {
 	Standing
-	reply func(_ Finding, next time.Duration)
+	reply func(Finding)
 }
 
 // NewRelay returns a relay that has been asked nothing.
 func NewRelay(site Site, post Post, draw func() uint64) *Relay {
-	return &Relay{poller: newPoller(post, draw), site: site, busy: map[uint64]bool{}, next: never, through: map[int]string{}}
+	return &Relay{poller: newPoller(post, draw), site: site, busy: map[uint64]bool{}, next: never, through: map[int]string{}, stutter: stutterGauge{quickAt: never, badAt: never}}
 }
 
 // Obey takes a question whose duty is ToRelay or ToCensus. It ignores a datagram's copy while it works on the first.
@@ -80,7 +83,7 @@ func (r *Relay) Obey(now time.Duration, q Question, byCall bool, reply func(Answ
 		reply(Answer{Number: q.Number, Findings: found, Next: next, Pause: r.pause(), Stutters: r.stutter.isBad()})
 	}
 	if q.Duty == ToCensus {
-		r.waiting = append(r.waiting, petition{q.Standings[0], func(f Finding, next time.Duration) { answer(next, f) }})
+		r.waiting = append(r.waiting, petition{q.Standings[0], func(f Finding) { answer(r.next-now, f) }})
 		return
 	}
 	r.askAll(now, r.site.Sections(q.Sections)[q.Section], q.Standings, func(_ time.Duration, p *poll) {
@@ -109,6 +112,7 @@ func (r *Relay) Refused(number uint64) {
 
 // Tend does what is due, and reports whether there is more to do.
 func (r *Relay) Tend(now time.Duration) (busy bool) {
+	r.stutter.tick(now)
 	r.expire(now, func(*poll) {})
 	var over []job
 	r.jobs = slices.DeleteFunc(r.jobs, func(j job) bool {
@@ -121,14 +125,21 @@ func (r *Relay) Tend(now time.Duration) (busy bool) {
 		j.done(now)
 	}
 	// Some machine is nearly always slow, so a round does not wait for the last to be over.
-	//guard:call-shares-no-census-that-began-before-it insert if r.rounds > 0 { for _, p := range r.waiting { p.reply(Finding{}, 0) }; r.waiting = nil }
+	//guard:call-shares-no-census-that-began-before-it insert if r.rounds > 0 { for _, p := range r.waiting { p.reply(Finding{}) }; r.waiting = nil }
 	if r.rounds < maxRounds && len(r.waiting) > 0 && now >= r.next {
 		r.takeAll(now)
 	}
 	// A chief goes on until its next census is due, or it would miss the pauses that begin between two.
-	busy = len(r.jobs)+len(r.waiting) > 0 || now < r.next
-	r.stutter.tick(now, busy)
-	return busy
+	r.stutter.busy = len(r.jobs)+len(r.waiting) > 0 || now < r.next
+	return r.stutter.busy
+}
+
+// Rest returns how soon a relay that is busy needs another turn.
+func (r *Relay) Rest(now time.Duration) time.Duration {
+	if rest := relayPoll + r.pause()/16; r.next <= now || r.next > now+rest {
+		return rest
+	}
+	return r.next - now
 }
 
 // pause is what an overload adds to the time between two rounds. The shards are told, and ask as much less.
@@ -136,7 +147,12 @@ func (r *Relay) pause() time.Duration { return min(max(2*(r.lag-bearable), 0), L
 
 // gauge is told of the polls of a census's sections. On full processors most machines are still quick, but each section
 // has some that are not. A machine that keeps being slow is hardly waited for, so the median machine counts too.
-func (r *Relay) gauge(polls []*poll) {
+func (r *Relay) gauge(began, now time.Duration, polls []*poll) {
+	// Rounds that overlap meet the same stall, which must count once.
+	if began < r.gauged {
+		return
+	}
+	r.gauged = now
 	lags := make([]time.Duration, len(polls))
 	for i, p := range polls {
 		lags[i] = max(p.nearly, 3*p.usual)
@@ -144,12 +160,17 @@ func (r *Relay) gauge(polls []*poll) {
 	slices.Sort(lags)
 	lag := min(lags[(len(lags)-1)/2], Late)
 	r.lag += (lag - r.lag) / lagRounds
-	r.stutter.alone = r.stutter.alone || lag < Prompt/2
+	if lag < Prompt {
+		r.stutter.quickAt = now
+	}
 }
 
 // takeAll begins as many censuses as the standings that wait fill. A shard that has asked twice is in one, with its last.
 func (r *Relay) takeAll(now time.Duration) {
-	r.next = now + census.after(r.site.Machines()) + r.pause()
+	if now-r.next > Late { // no shard is in step with it
+		r.next = now
+	}
+	r.next = onGrid(r.next, now, census.after(r.site.Machines())+r.pause())
 	left := 0
 	take := func(standings []Standing, replies [][]petition) {
 		if left++; left == 1 {
@@ -196,12 +217,11 @@ func (r *Relay) take(began time.Duration, standings []Standing, replies [][]peti
 			if polls = append(polls, p); len(polls) < len(sections) {
 				return
 			}
-			r.gauge(polls)
+			r.gauge(began, now, polls)
 			done()
 			for i, shared := range replies {
 				for _, p := range shared {
-					// The standing that went round may have been that of the shard's other life.
-					p.reply(found[i].join(Finding{Count: standings[i].Count, High: standings[i].Mark}), r.next-now)
+					p.reply(found[i].join(standings[i].asFinding()))
 				}
 			}
 		})

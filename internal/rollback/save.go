@@ -93,7 +93,7 @@ func (a *Asker) tendSaves(now time.Duration, wanted Step) (again time.Duration) 
 		return saves.again
 	}
 	// The pause grows while the tries lead to nothing.
-	late := now-v.toldAt >= max(saves.again+a.petitioning.pause, min((now-v.since)/8, Late))
+	late := now-v.toldAt >= max(saves.again+a.Pause(), min((now-v.since)/8, Late))
 	if late || wanted > v.told && a.mark.Step > v.told && now >= v.next {
 		a.tell(now, late)
 	}
@@ -140,7 +140,8 @@ func (a *Asker) tell(now time.Duration, all bool) {
 		v.toldAt = now
 	}
 	if len(to) > 0 {
-		v.next = now + saves.after(a.circle.Shards) + a.petitioning.pause/2 // each answer waits that long for a census
+		// Each answer waits for a census too. Saves that are a small part of that apart hardly hold it up.
+		v.next = now + max(saves.after(a.circle.Shards), min(a.petitioning.took/3, a.censusGap()), a.Pause()/2)
 	}
 	q := Question{Duty: ToSave, Standings: a.standingFor(to...)}
 	for _, o := range to {

@@ -7,19 +7,23 @@ import "time"
 type stutterGauge struct {
 	last time.Duration // turn
 	busy bool          // it asked for another
-	// alone says that a census has been quick since the last pause. Otherwise all may be overloaded, and no chief would do better.
-	alone bool
-	lost  time.Duration // to pauses, beyond half of the time
+	// quickAt is when a census was last quick. If none has been lately, all may be overloaded, and no chief would do better.
+	quickAt time.Duration
+	lost    time.Duration // to pauses, beyond half of the time
+	badAt   time.Duration // when that was last too much
 }
 
-func (g *stutterGauge) tick(now time.Duration, busy bool) {
+func (g *stutterGauge) tick(now time.Duration) {
 	gap := now - g.last
-	if g.busy && g.alone && gap >= Prompt {
-		g.lost = min(g.lost+min(gap, Late)/2, 2*maxStutter) // one long pause is no stutter
+	if g.busy && gap >= Prompt && g.last-g.quickAt < Longest {
+		g.lost = min(g.lost+gap/2, 2*maxStutter)
 	} else {
 		g.lost = max(g.lost-gap/2, 0)
 	}
-	g.last, g.busy, g.alone = now, busy, g.alone && gap < Prompt
+	if g.last = now; g.lost > maxStutter {
+		g.badAt = now
+	}
 }
 
-func (g *stutterGauge) isBad() bool { return g.lost > maxStutter }
+// isBad holds for long enough that every shard hears of it.
+func (g *stutterGauge) isBad() bool { return g.last-g.badAt < Remembered }

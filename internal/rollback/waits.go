@@ -17,7 +17,7 @@ var (
 	saves   = pace{each: ms / 8, most: 25 * ms, again: 25 * ms}
 	looks   = pace{gap: 4 * ms, each: ms / 4, most: time.Hour, again: 10 * ms, patience: 250 * ms, ifSlow: Prompt}
 	canvass = pace{each: ms / 4, most: time.Hour, again: 20 * ms, patience: 250 * ms, ifSlow: 50 * ms}
-	census  = pace{gap: 4 * ms, each: ms / 20, most: 20 * ms, again: 40 * ms, patience: 400 * ms} // a shard asks a chief,
+	census  = pace{gap: 4 * ms, each: ms / 20, most: 20 * ms, again: 40 * ms, patience: 150 * ms} // a shard asks a chief,
 	relays  = pace{again: 20 * ms, patience: 150 * ms, ifSlow: 150 * ms}                          // that asks the relays,
 	section = pace{again: 5 * ms, patience: 100 * ms, ifSlow: Prompt}                             // and they ask the rest
 )
@@ -40,7 +40,7 @@ const (
 	// maxStutter is how much time a chief may lose to pauses, and shunned is for how long the shards then prefer another.
 	maxStutter, shunned = 2 * Late, time.Minute
 	// censusLead is how long before a census a shard's petition is to arrive, on behalf of all the calls that have come by then.
-	censusLead = 2 * ms
+	censusLead = ms
 	// circleEach is looks.each when a large cluster's whole circle is asked, which must cost no more than glances do.
 	circleEach = 1500 * time.Microsecond
 	// canvassYield is how much of a chief's pause spaces canvasses by their usual time again, up to maxYield in all.
@@ -49,6 +49,8 @@ const (
 	callEach = ms
 	// spreadAfter is how long a mark waits for a call's round to take it to the other machines.
 	spreadAfter = Late
+	// relayPoll is how often a chief or a relay collects answers.
+	relayPoll = ms / 2
 	// stragglerPoll is how often answers are collected that no call waits for.
 	stragglerPoll = 2 * ms
 
@@ -58,6 +60,11 @@ const (
 
 // after returns the time between two rounds among so many.
 func (p pace) after(many int) time.Duration { return min(p.gap+p.each*time.Duration(many), p.most) }
+
+// onGrid returns the first time after another that is a whole number of gaps from a third.
+func onGrid(from, after, gap time.Duration) time.Duration {
+	return after + gap - ((after-from)%gap+gap)%gap
+}
 
 // expecting returns the pace for a question that has lately taken so long. A repeat that crosses the answer has all the work done again.
 func (p pace) expecting(took time.Duration) pace {

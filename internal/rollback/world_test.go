@@ -15,7 +15,7 @@ import (
 // This file simulates a shard and the other machines of its cluster, with the real waits and the real messages.
 
 const (
-	// tick is the length of a turn of the shard's loop, and relayTick of a relay's.
+	// tick is the length of a turn of the shard's loop, and relayTick is more than a relay's takes.
 	tick, relayTick = 250 * time.Microsecond, ms
 	// seeds is how many of the other machines have shards. They come first.
 	seeds = 4
@@ -35,6 +35,8 @@ type world struct {
 	steady   time.Duration // for which the shard's `up` has run without a gap
 	// load is how many other threads want the machines' shared processors, or zero if each has its own.
 	load int
+	// network is nil if datagrams take no time but their machine's delay.
+	network *network
 	*host
 }
 
@@ -53,6 +55,7 @@ type machine struct {
 	sync         time.Duration // that a save takes
 
 	freeAt time.Duration // when it will have done the work that it has
+	hardware
 
 	run         store.Boot // the last that it knows, if not the first
 	count       uint64
@@ -70,10 +73,14 @@ func (m *machine) knowsBetter() { m.count = count + 1 }
 
 // pausedFor returns how soon the machine runs.
 func (m *machine) pausedFor() time.Duration {
-	if m.pause == 0 || m.w.now%m.pause <= 10*ms {
-		return 0
+	return m.pausedAt(m.w.now)
+}
+
+func (m *machine) pausedAt(t time.Duration) time.Duration {
+	if m.pause == 0 || t%m.pause <= 10*ms {
+		return m.stalledAt(t)
 	}
-	return m.pause - m.w.now%m.pause
+	return m.pause - t%m.pause
 }
 
 // work has the machine handle a datagram, on a fair share of the processors. It returns how soon that is done.
@@ -106,6 +113,7 @@ type host struct {
 	mark   Mark
 	home   Mark
 	turnAt time.Duration
+	hardware
 
 	recounting bool
 	homeSync   time.Duration
@@ -222,7 +230,7 @@ func (w *world) pass(d time.Duration) {
 }
 
 // carry takes a question to a machine, and its answer back. hear is given nil for a call that is refused.
-func (w *world) carry(to Machine, q *Question, byCall bool, hear func(*Answer)) {
+func (w *world) carry(from *hardware, to Machine, q *Question, byCall bool, hear func(*Answer)) {
 	m, sent := w.byHost[to.Host], q.Append(nil)
 	if len(sent) > MaxSize {
 		w.Fatalf("a question takes %d bytes", len(sent))
@@ -242,8 +250,8 @@ func (w *world) carry(to Machine, q *Question, byCall bool, hear func(*Answer)) 
 		return
 	}
 	m.asked++
-	began := w.now
-	w.after(m.pausedFor()+m.work(), func() {
+	began, out := w.now, w.network.send(w.now, from, q.Duty)
+	w.after(out+m.pausedAt(began+out)+m.work(), func() {
 		q, err := ParseQuestion(sent)
 		if err != nil {
 			w.Fatal(err)
@@ -253,7 +261,8 @@ func (w *world) carry(to Machine, q *Question, byCall bool, hear func(*Answer)) 
 			if isLost() || byCall && q.Duty != ToSave && w.now+delay-began >= Longest {
 				return
 			}
-			w.after(delay, func() {
+			back := delay + w.network.leg()
+			w.after(back+from.stalledAt(w.now+back), func() {
 				if a.Run != 0 {
 					a.Time, a.Steady, a.Unbroken = w.now+m.ahead, w.now+m.ranOn, w.now+m.ranOn-m.woke
 				}
@@ -286,11 +295,11 @@ func (m *machine) answer(q Question, byCall bool, reply func(Answer)) {
 	if q.Duty == ToSave {
 		m.askedToSave++
 	}
-	if q.Duty != ToSave || m.holds[0].Step < q.Standings[0].Mark.Step {
+	if q.Duty != ToSave || m.holds[q.Standings[0].Shard].Step < q.Standings[0].Mark.Step {
 		reply(a)
 		return
 	}
-	a.Saved = m.holds[0]
+	a.Saved = m.holds[q.Standings[0].Shard]
 	m.w.after(m.sync, func() {
 		if m.saved.Step < a.Saved.Step {
 			m.saved = a.Saved
@@ -303,7 +312,7 @@ func (m *machine) tendRelay() {
 	if wait := m.pausedFor(); wait > 0 {
 		m.w.after(wait, m.tendRelay)
 	} else if m.relaying = m.relay.Tend(m.w.now); m.relaying {
-		m.w.after(relayTick, m.tendRelay)
+		m.w.after(m.relay.Rest(m.w.now), m.tendRelay)
 	}
 }
 
@@ -333,11 +342,11 @@ func (m *machine) Sections(n int) [][]Machine {
 }
 
 func (m *machine) Send(to Machine, q *Question, _ bool) {
-	m.w.carry(to, q, false, func(a *Answer) { m.relay.Hear(m.w.now, a, false) })
+	m.w.carry(&m.hardware, to, q, false, func(a *Answer) { m.relay.Hear(m.w.now, a, false) })
 }
 
 func (m *machine) Call(to Machine, q Question) {
-	m.w.carry(to, &q, true, func(a *Answer) {
+	m.w.carry(&m.hardware, to, &q, true, func(a *Answer) {
 		if a == nil {
 			m.relay.Refused(q.Number)
 		} else {
@@ -398,13 +407,13 @@ func (h *host) hear(q *Question, byCall bool) func(*Answer) {
 
 func (h *host) Send(to Machine, q *Question, _ bool) {
 	if h.replaying == 0 {
-		h.w.carry(to, q, false, h.hear(q, false))
+		h.w.carry(&h.hardware, to, q, false, h.hear(q, false))
 	}
 }
 
 func (h *host) Call(to Machine, q Question) {
 	if h.replaying == 0 {
-		h.w.carry(to, &q, true, h.hear(&q, true))
+		h.w.carry(&h.hardware, to, &q, true, h.hear(&q, true))
 	}
 }
 
@@ -450,6 +459,7 @@ func (h *host) Recount() {
 // wake has the shard's loop take a turn, and then as many as the asker asks for.
 func (h *host) wake(within time.Duration) {
 	w := h.w
+	within += h.stalledAt(w.now + within)
 	at := w.now + within
 	if h.turnAt >= w.now && h.turnAt <= at {
 		return

@@ -81,6 +81,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [ZM2](zm2-a-starved-cluster-recovers-late.md) A cluster that is short of processor time recovers late
 - [QO4](qo4-many-machines-on-four-cores.md) On too few cores, 160 machines stop serving (fixed in part)
 - [WF2](wf2-a-chief-that-paused-with-its-zone.md) A chief that keeps pausing with its zone is left late
+- [K280](k280-tests-that-pass-by-their-seeds.md) The tests of K121 pass by their seeds
 
 ## Fixed: lost data and wrong answers
 
@@ -841,7 +842,7 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [WA1](wa1-a-detach-on-a-cancelled-sailing.md) A detach on a cancelled sailing was logged as done, and was not
 - [WA2](wa2-a-dead-shard-kept-the-list-from-the-keepers.md) After a power cut, a dead shard kept the list of routes from the keepers
 - [WF1](wf1-a-lost-zone-held-up-claims-and-votes.md) A lost zone held up claims and votes for seconds
-- [WF2](wf2-a-chief-that-paused-with-its-zone.md) A chief that kept pausing with its zone was never left
+- [WF2](wf2-a-chief-that-paused-with-its-zone.md) A chief that kept pausing with its zone was left late
 - [WH1](wh1-a-copy-restored-in-place-missed-its-original.md) A copy that was restored in place sold beside its original
 - [WH2](wh2-the-debt-of-canvasses-overflowed.md) The debt of canvasses overflowed in the largest clusters
 

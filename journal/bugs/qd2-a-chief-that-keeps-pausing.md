@@ -23,4 +23,7 @@ So nothing is gained where a census takes 10 ms anyway. A shard could not judge 
 `mayfly bench --machines 15 --routes 100 --rate 1000 --past 0 --follow=false --duration 20s --phases steady,slow-front` ran once each on four cores.
 During the fault, write p50 and p99 were 60 and 230 ms before this and [the new pacing](../decisions/pacing-censuses.md), and 42 and 79 after.
 
-**Tests.** `rollback.TestAChiefThatKeepsPausingTakesNoCensus`, `TestAChiefThatSeldomPausesIsKept` and `TestAChiefThatPausesInAnOverloadIsKept`.
+**The rest of the fix.** On hosts that stall, a census was seldom that quick between two pauses, and each pause that did not count took back one that had. A pause now counts if any census of the last second took under 20 ms.
+On 66 busy machines in [simulated time](../decisions/steady-census.md#faults), write p50 and p99 went from 192 and 391 ms to 47 and 108, which is what a bystander's pauses cost.
+
+**Tests.** `rollback.TestAChiefThatKeepsPausingOnBusyHostsTakesNoCensus`, `TestAChiefThatKeepsPausingTakesNoCensus`, `TestAChiefThatSeldomPausesIsKept` and `TestAChiefThatPausesInAnOverloadIsKept`.

@@ -6,12 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/daemon/circle"
 	"github.com/ferrybook/mayfly/internal/rollback"
 )
-
-// censusPoll is how often a chief or a relay collects answers.
-const censusPoll = time.Millisecond
 
 // A bureau gives a machine's [rollback.Relay] the time, the network and what the machine knows.
 type bureau struct {
@@ -74,18 +72,18 @@ func (b *bureau) obey(q rollback.Question, byCall bool, reply func(rollback.Answ
 	if b.relay.Obey(uptime(), q, byCall, reply); !b.tending {
 		b.tending = true
 		go func() {
-			for b.tend() {
-				time.Sleep(censusPoll)
+			for rest, busy := b.tend(); busy; rest, busy = b.tend() {
+				rawio.Nap(rest, false)
 			}
 		}()
 	}
 }
 
-func (b *bureau) tend() (busy bool) {
+func (b *bureau) tend() (rest time.Duration, busy bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := uptime()
 	b.collect(func(a *rollback.Answer) { b.relay.Hear(now, a, false) })
 	b.tending = b.relay.Tend(now)
-	return b.tending
+	return b.relay.Rest(uptime()), b.tending
 }

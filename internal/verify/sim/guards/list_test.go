@@ -14,7 +14,7 @@ var guards = slices.Concat(
 	diskstoreGuards,
 	healingGuards, keeperGuards, crewGuards, moveGuards,
 	nodeGuards, raftGuards,
-	progressGuards, stepGuards,
+	progressGuards, stepGuards, carryGuards,
 	circleGuards,
 	provisionGuards,
 	readGuards,

@@ -1,0 +1,94 @@
+package rollback
+
+import (
+	"testing"
+	"time"
+)
+
+// petitions asks the chief for a census. Its answer's finding is nil until it has come.
+func (w *world) petitions(s Standing) (found *[]Finding) {
+	found = new([]Finding)
+	w.chief().answer(Question{Number: w.Uint64(), Duty: ToCensus, Standings: []Standing{s}}, false, func(a Answer) { *found = a.Findings })
+	return found
+}
+
+// The bystander knows of a later mark. Nothing reaches it until the next round, and then only that round's first question.
+func TestAnAnswerSettlesOnlyTheEarlierQuestionsThatItCovers(t *testing.T) {
+	before, own, lost := Mark{8, 1}, Mark{9, 1}, Mark{10, 1}
+	first := Standing{Run: run, Count: count, Mark: own, Follows: []Mark{before}}
+	for name, c := range map[string]struct {
+		later   Standing
+		settles bool
+	}{
+		"the same":                  {first, true},
+		"its next mark":             {Standing{Run: run, Count: count, Mark: Mark{10, 0xf}, Follows: []Mark{own}}, true},
+		"the lost mark":             {Standing{Run: run, Count: count, Mark: lost, Follows: []Mark{own}}, true},
+		"another life of the shard": {Standing{Run: run, Count: count, Mark: Mark{9, 2}, Follows: []Mark{before}}, false},
+		"another run":               {Standing{Run: run + 1, Count: count, Mark: own}, false},
+		"another shard":             {Standing{Shard: 1, Run: run, Count: count, Mark: own}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newLargeWorld(t, 30)
+			knows := w.bystander()
+			knows.holds[0], knows.down = lost, true
+			found := w.petitions(first)
+			w.pass(section.again + 2*relayTick)
+			w.chief().relay.next, knows.down = w.now, false
+			w.petitions(c.later)
+			w.pass(relayTick)
+			knows.down = true
+			w.pass(relayTick)
+			switch {
+			case (*found != nil) != c.settles:
+				t.Error("that the first census is over is", !c.settles)
+			case c.settles && (*found)[0].High != lost && (*found)[0].Low != lost:
+				t.Errorf("an old disk serves: it is shown only %v", *found)
+			}
+		})
+	}
+}
+
+func TestAnAnswerAboutOneShardSettlesNothingForAnother(t *testing.T) {
+	w := newLargeWorld(t, 30)
+	w.bystander().loses = 1
+	one := Standing{Run: run, Count: count}
+	w.petitions(one)
+	found := w.petitions(Standing{Shard: 1, Run: run, Count: count})
+	w.pass(relayTick)
+	w.chief().relay.next, w.bystander().holds[1] = w.now, Mark{9, 1}
+	w.petitions(one)
+	if w.pass(Prompt); *found == nil || (*found)[0].High.Step != 9 {
+		t.Errorf("an old disk serves: it is shown only %v", *found)
+	}
+}
+
+func TestALostDatagramCostsABusyClusterOnlyOneRound(t *testing.T) {
+	w := newLargeWorld(t, 30)
+	w.staysBusy()
+	for range 20 {
+		w.bystander().loses = 1
+		if wait := w.longestWait(Late, w.admit); wait > Prompt {
+			t.Fatalf("a call waits %v", wait)
+		}
+	}
+	if w.chief().relay.peer(w.bystander().Machine).silent {
+		t.Error("the machine has lost its time")
+	}
+}
+
+// Every open round used to ask it again, up to five times.
+func TestAMachineThatIsHeldUpIsAskedLittleMoreThanTheRest(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * ms, 8 * ms} {
+		w := newLargeWorld(t, 42)
+		for _, m := range w.machines {
+			m.delay = roundTrip
+		}
+		w.bystander().pause = 2 * Prompt
+		w.staysBusy()
+		w.pass(time.Second)
+		w.traffic(time.Second)
+		if asked, rounds := w.bystander().asked, int(time.Second/census.after(43)); asked > 11*rounds/10 {
+			t.Errorf("at %v a round trip, it is asked %d times in %d rounds", roundTrip, asked, rounds)
+		}
+	}
+}
