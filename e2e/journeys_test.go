@@ -345,6 +345,22 @@ func TestALegOfADeletedHomeIsFreedOrCanBeDetached(t *testing.T) {
 	must(c.noon("route-2").Refund(deadline(t), sold.Legs[1].Booking))
 }
 
+// Bug K213.
+func TestAJourneyIsReleasedIfALegsRouteIsDeletedBeforeItsSale(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.openNoon(4, "route-1", "route-2")
+	held := must(c.noon("route-1").HoldJourney(deadline(t), sameSeat(1, "route-1", "route-2")))
+	check(t, c.admin("DELETE", "/v1/routes/route-2", nil, nil))
+	check(t, c.admin("PUT", "/v1/routes/route-2", nil, nil))
+	if _, err := c.noon("route-1").SellJourney(deadline(t), held.Name); !errors.Is(err, client.ErrWrongState) {
+		t.Fatalf("the sale got %v", err)
+	}
+	c.awaitLeg(held.Legs[0], "the other leg is freed", func(b client.Booking) bool { return b.State == client.Released })
+	c.openNoon(4, "route-2")
+	c.sellTrip(sameSeat(1, "route-1", "route-2"))
+}
+
 func TestAJourneysDetailsAreErasedWithItsLastSailing(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--log-retention", "5s", "--lifetime", "10s")

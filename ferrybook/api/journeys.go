@@ -8,6 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/result"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -52,7 +53,7 @@ func cancel(s *gateway.Steps, r *gateway.Reply) error {
 	o, err := s.Write(sailing, command.Body)
 	if err == nil && o.Status == state.Decided {
 		//guard:cancellation-is-answered-once-its-homes-know skip
-		err = awaitHomes(s, sailing)
+		_, err = awaitOK(s, sailing, ledger.Command{Op: ledger.ReadUntold})
 	}
 	if err != nil {
 		return err
@@ -64,21 +65,21 @@ func cancel(s *gateway.Steps, r *gateway.Reply) error {
 	return err
 }
 
-func awaitHomes(s *gateway.Steps, sailing string) error {
-	query := ledger.Command{Op: ledger.ReadUntold}
+// awaitOK repeats a query until it is not refused. A sailing that is retired has nothing left to wait for, and gives the zero Answer.
+func awaitOK(s *gateway.Steps, sailing string, query ledger.Command) (none ledger.Answer, _ error) {
 	for {
 		o, err := s.Read(sailing, query.Encode())
-		if err != nil || o.Status == state.Retired { // which has waited for them too
-			return err
+		if err != nil || o.Status == state.Retired {
+			return none, err
 		}
 		switch a, err := ledger.DecodeAnswer(query, o.Index, o.At, o.Answer); {
 		case err != nil:
-			return s.Unreadable(err)
+			return none, s.Unreadable(err)
 		case a.Code == ledger.OK:
-			return nil
+			return a, nil
 		}
 		if err := s.Pause(); err != nil {
-			return err
+			return none, err
 		}
 	}
 }
@@ -104,6 +105,12 @@ func (t trip) answer() (placed, error) {
 		// One that lacks votes has no state to show. Only the log can have named it.
 		return t.await(t.Trip.Journey, func(r *ledger.Report) bool { return r.Journeys[0].State != ledger.Pending })
 	}
+	//guard:sale-looks-for-deleted-routes-first false
+	if t.Op == ledger.SellJourney && !t.NoneDeleted() {
+		if err := t.tellOfDeletion(); err != nil {
+			return placed{}, err
+		}
+	}
 	a, err := t.report(t.Write(t.sailing, t.Encode()))
 	if err != nil {
 		return a, err
@@ -122,6 +129,19 @@ func (t trip) answer() (placed, error) {
 		return a, errForgotten
 	}
 	return a, err
+}
+
+// tellOfDeletion has a held journey released, if the route of one of its legs has been deleted. Its home would sell the others.
+func (t trip) tellOfDeletion() error {
+	held, err := awaitOK(t.Steps, t.sailing, ledger.Command{Op: ledger.ReadHeldLegs, Booking: t.Trip.Journey})
+	for _, l := range held.HeldLegs {
+		if deleted, err := t.Deleted(l.Route, group.ID(l.RouteID)); err != nil {
+			return err
+		} else if deleted {
+			return t.Tell(t.sailing, l.Lost(t.Trip.Journey).Encode())
+		}
+	}
+	return err
 }
 
 // holdHasEnded reports whether a journey's home has the verdict on its hold, and after a refusal whether its seats are free again.

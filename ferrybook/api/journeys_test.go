@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
 	"strings"
@@ -29,11 +30,15 @@ type network struct {
 	sync.Mutex
 	*solo.Network
 	asked func(mail.Request) // if set, it is told of each request first
+
+	deleted, known map[group.ID]bool // routes, and those that the gateway has heard of
+	behind         bool              // it has not lately read the catalog
+	catalogDown    bool
 }
 
 func newNetwork(t *testing.T, s auth.Security, http2 bool, routes ...string) (*network, *apitest.Caller) {
 	release, _ := state.Describe(ledger.Ledger{})
-	n := &network{Network: solo.NewNetwork(solo.Config{
+	n := &network{deleted: map[group.ID]bool{}, Network: solo.NewNetwork(solo.Config{
 		Release: release, Version: release.Newest, Now: ledgertest.Epoch,
 		Panicked: func(p *state.Panic) { t.Errorf("%v\n%s", p, p.Stack) }, Stuck: func(why error) { t.Error(why) },
 	})}
@@ -46,7 +51,7 @@ func newNetwork(t *testing.T, s auth.Security, http2 bool, routes ...string) (*n
 	}
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		gateway.New(Endpoints, gateway.Backend{GroupClient: n, Catalog: n}, s, gateway.Limits{}).Serve(t.Context(), l)
+		gateway.New(Endpoints, gateway.Backend{GroupClient: n, Catalog: n, Deleted: n.deletedRoutes, Refresh: n.refresh}, s, gateway.Limits{}).Serve(t.Context(), l)
 	})
 	t.Cleanup(serving.Wait)
 	return n, apitest.NewCaller(t, l.Addr().String(), http2)
@@ -55,7 +60,34 @@ func newNetwork(t *testing.T, s auth.Security, http2 bool, routes ...string) (*n
 func (n *network) Cached(name string) (group.Group, bool) {
 	n.Lock()
 	defer n.Unlock()
-	return group.Group{Name: name, Shards: []int{0}, Machine: ledger.Name, Version: 3}, n.Group(name) != nil
+	if n.Group(name) == nil {
+		return group.Group{}, false
+	}
+	return group.Group{ID: group.ID(n.RouteID(name)), Name: name, Shards: []int{0}, Machine: ledger.Name, Version: 3}, true
+}
+
+func (n *network) delete(name string) {
+	n.deleted[group.ID(n.RouteID(name))] = true
+	n.Delete(name)
+}
+
+func (n *network) deletedRoutes() (map[group.ID]bool, bool) {
+	n.Lock()
+	defer n.Unlock()
+	if !n.behind {
+		n.known = maps.Clone(n.deleted)
+	}
+	return n.known, !n.behind
+}
+
+func (n *network) refresh(context.Context) error {
+	n.Lock()
+	defer n.Unlock()
+	if n.catalogDown {
+		return groupclient.ErrTimeout
+	}
+	n.known = maps.Clone(n.deleted)
+	return nil
 }
 
 func (n *network) Lookup(_ context.Context, name string) (group.Group, error) {
@@ -351,4 +383,49 @@ func TestACancellationIsAnsweredOnceItsHomesKnow(t *testing.T) {
 	})
 	c.Expect("POST /v1/routes/back/sailings/s/cancel storm", 200, "")
 	c.Expect("POST sailings/s/journeys/"+j.Journey+"/sell sale", 409, "wrong_state")
+}
+
+// Bug K213.
+func TestNoJourneyIsSoldOnceALegsRouteIsDeleted(t *testing.T) {
+	for name, then := range map[string]func(*network){
+		"it is gone":            func(*network) {},
+		"it is made again":      func(n *network) { n.Create("back") },
+		"the gateway is behind": func(n *network) { n.behind = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, c := newNetwork(t, auth.Security{}, false, "r", "back")
+			openBoth(c)
+			j := made(t, c, `POST sailings/s/journeys h `+aReturn)
+			n.do(func() { n.delete("back"); then(n) })
+			for range 2 {
+				c.Expect("POST sailings/s/journeys/"+j.Journey+"/sell sale", 409, "wrong_state")
+			}
+			if _, _, leg := c.Call("GET sailings/s/bookings/" + j.Legs[0].Booking); !strings.Contains(string(leg), `"state":"released"`) {
+				t.Errorf("the other leg is %s", leg)
+			}
+			if _, _, log := c.Call("GET log"); !regexp.MustCompile(`"op":"journey","sailing":"s","status":200,"journey":"[^"]+","state":"released"`).Match(log) {
+				t.Errorf("the log does not show the release: %s", log)
+			}
+		})
+	}
+}
+
+func TestASaleNeedsWordFromTheCatalogOrItsLegs(t *testing.T) {
+	n, c := newNetwork(t, auth.Security{}, false, "r", "back")
+	openBoth(c)
+	first, second := made(t, c, `POST sailings/s/journeys h `+aReturn), made(t, c, `POST sailings/s/journeys h2 `+strings.ReplaceAll(aReturn, "[1]", "[2]"))
+	n.do(func() { n.behind, n.catalogDown = true, true })
+	c.Expect("POST sailings/s/journeys/"+first.Journey+"/sell sale", 200, "")
+	n.do(func() { n.delete("back") })
+	c.Expect("POST sailings/s/journeys/"+second.Journey+"/sell sale2", 503, "unavailable")
+	n.do(func() { n.catalogDown = false })
+	c.Expect("POST sailings/s/journeys/"+second.Journey+"/sell sale2", 409, "wrong_state")
+	c.Expect("POST sailings/s/journeys/"+first.Journey+"/sell sale", 200, "")
+}
+
+func TestAJourneyOnALaterRouteOfADeletedNameIsSold(t *testing.T) {
+	n, c := newNetwork(t, auth.Security{}, false, "r", "back")
+	n.do(func() { n.delete("back"); n.Create("back") })
+	openBoth(c)
+	c.Expect("POST sailings/s/journeys/"+made(t, c, `POST sailings/s/journeys h `+aReturn).Journey+"/sell sale", 200, "")
 }

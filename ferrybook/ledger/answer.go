@@ -80,6 +80,7 @@ type Answer struct {
 	Bookings  []Booking // of ListBookings
 	Next      string    // of either list: the From that continues it, if there is more
 	Found     *Found    // of Search
+	HeldLegs  []HeldLeg // of ReadHeldLegs
 	Report    *Report   // of any op of journeys, unless it is Invalid
 }
 
@@ -131,6 +132,10 @@ func (a *Answer) encode(c *Command) []byte {
 		}
 	case Search:
 		a.Found.write(&w)
+	case ReadHeldLegs:
+		for _, l := range a.HeldLegs {
+			l.write(&w)
+		}
 	}
 	return w
 }
@@ -200,6 +205,10 @@ func (a *Answer) read(r *codec.Reader, v *Viewer, c *Command, index uint64, at i
 		}
 	case Search:
 		a.Found = readFound(r)
+	case ReadHeldLegs:
+		for r.Len() > 0 {
+			a.HeldLegs = append(a.HeldLegs, readHeldLeg(r))
+		}
 	}
 }
 

@@ -72,6 +72,7 @@ const (
 	ReadJourney     // Trip
 	ListJourneys    // From, Count, OnlyBroken
 	ReadUntold      // its Code is HoldsLive if the sailing is cancelled, and some leg's home may not know
+	ReadHeldLegs    // Booking, which is a journey's name. Its Code is HoldsLive while that lacks votes
 )
 
 // Directory is the scope in which to ask ListSailings and Search. No sailing has its name.
@@ -83,7 +84,7 @@ var opNames = [...]string{
 	HoldJourney: "hold_journey", SellJourney: "sell_journey", ReleaseJourney: "release_journey", RefundJourney: "refund_journey",
 	ExtendJourney: "extend_journey", Change: "change", Detach: "detach",
 	SetLeg: "set_leg", AskHome: "ask_home", ExpireJourney: "expire_journey", RemindHome: "remind_home", Sweep: "sweep", Tidy: "tidy",
-	ReadJourney: "read_journey", ListJourneys: "list_journeys", ReadUntold: "read_untold",
+	ReadJourney: "read_journey", ListJourneys: "list_journeys", ReadUntold: "read_untold", ReadHeldLegs: "read_held_legs",
 	ReadSeats: "read_seats", ReadBooking: "read_booking", ListSailings: "list_sailings", ListBookings: "list_bookings", Search: "search",
 }
 
@@ -210,6 +211,8 @@ func (c Command) Validate() error {
 		return CheckName("booking", c.Booking)
 	case Extend:
 		return errors.Join(CheckName("booking", c.Booking), within("ttl_ms", c.TTL, MinTTL, MaxTTL))
+	case ReadHeldLegs:
+		return CheckName("journey", c.Booking)
 	case Retire, Cancel, ReadSeats, ReadUntold:
 		return nil
 	case ListSailings:
@@ -328,7 +331,7 @@ func (c Command) Encode() []byte {
 		if w.String(c.Details); len(c.Take) > 0 {
 			c.Take.write(&w)
 		}
-	case Sell, Release, Refund, ReadBooking, Tidy:
+	case Sell, Release, Refund, ReadBooking, ReadHeldLegs, Tidy:
 		w.String(c.Booking)
 	case Extend:
 		w.String(c.Booking)
@@ -393,7 +396,7 @@ func readCommand(r *codec.Reader, v *Viewer) Command {
 				r.Fail()
 			}
 		}
-	case Sell, Release, Refund, ReadBooking, Tidy:
+	case Sell, Release, Refund, ReadBooking, ReadHeldLegs, Tidy:
 		c.Booking = r.String()
 	case Extend:
 		c.Booking, c.TTL = r.String(), int64(r.Uint())

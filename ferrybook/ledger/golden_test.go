@@ -83,6 +83,8 @@ func TestFormatOfTheLedger(t *testing.T) {
 	for _, code := range []ledger.Code{ledger.SoldOut, ledger.Invalid, ledger.Damaged} {
 		answers(ledger.Command{Op: ledger.Hold}).Pin(g, code.String(), ledger.Answer{Code: code})
 	}
+	answers(ledger.Command{Op: ledger.ReadHeldLegs}).
+		Pin(g, "version 4, held legs", ledger.Answer{HeldLegs: []ledger.HeldLeg{{Booking: "b1-1", Route: "r", RouteID: 7}, {Booking: "b1-2", Route: "back", RouteID: 1 << 60}}})
 	answers(ledger.Command{Op: ledger.ListSailings}).
 		Pin(g, "a list that goes on", ledger.Answer{Next: "b", Sailings: []ledger.Listing{{Sailing: "a", Capacity: 130, OpenedAt: 5000}}})
 

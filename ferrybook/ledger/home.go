@@ -276,13 +276,13 @@ func (h *home) onAsk(c *Command, from mayfly.Address) {
 	if h.report.Until = j.ExpiresAt; c.Order.Cancelled {
 		//guard:no-sale-goes-ahead-of-word-of-a-cancellation false
 		j.lines[leg].doomed = h.tx.Version() >= 4
-		h.tx.SetTimer("$lost "+c.Booking, h.tx.Now(), Command{Op: ExpireJourney, Booking: c.Booking, Order: &Order{Journey: j.Name, Cancelled: true}}.Encode())
+		h.tx.SetTimer("$lost "+c.Booking, h.tx.Now(), loss(j.Name, c.Booking).Encode())
 	} else if j.present(h.tx) == j.State {
 		h.set(j, leg)
 	}
 }
 
-// lose takes word that a leg's sailing is cancelled.
+// lose takes word that a leg's sailing is cancelled, or its route deleted.
 func (h *home) lose(journey, booking string) {
 	j, leg := h.owner(journey, booking)
 	if j == nil {

@@ -88,6 +88,7 @@ func pinCancellations(t *testing.T, g *golden.File) {
 	f.expect(home, changeOf(home, f.sold(wish(home, 1), wish(away, 1)).Name, wish(home, 2), ledger.Wish{Keep: 2}), ledger.OK)
 	f.expect(away, ledger.Command{Op: ledger.Cancel}, ledger.OK)
 	f.pin(g, "version 4, a cancellation", home, away)
+	golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}.Pin(g, "version 4, read_held_legs", ledger.Command{Op: ledger.ReadHeldLegs, Booking: "j1"})
 	golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}.Pin(g, "version 4, read_untold", ledger.Command{Op: ledger.ReadUntold})
 }
 

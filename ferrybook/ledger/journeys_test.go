@@ -1,14 +1,12 @@
 package ledger_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/solo"
 )
 
@@ -139,17 +137,6 @@ func TestNoJourneyIsSoldOnceItsLegsCancellationIsAnswered(t *testing.T) {
 			t.Error("the cancellation is never answered")
 		}
 	}
-}
-
-func TestNoJourneyIsSoldOnceALegsRouteIsDeleted(t *testing.T) {
-	f, home, away := newReturn(t)
-	j := f.expect(home, holdJourney(time.Minute, wish(home, 1), wish(away, 1)), ledger.OK).Report.Journeys[0]
-	f.Delete("away")
-	var err error
-	if a, _ := f.try(home, f.keyed(onJourney(ledger.SellJourney, j.Name))); f.leg(j.Legs[0]).State == ledger.Sold {
-		err = fmt.Errorf("the sale got %v, and is partial", a.Code)
-	}
-	knownissue.Expect(t, "K213", "is partial", err)
 }
 
 // Bug BC10.

@@ -94,6 +94,9 @@ func answer(tx mayfly.Tx, data []byte, write bool) []byte {
 		a = listBookings(tx, c)
 	case ReadUntold:
 		a.Code = untold(tx)
+	case ReadHeldLegs:
+		a.HeldLegs, a.Code = heldLegs(tx, c.Booking)
+		return a.encode(&c)
 	case Search:
 		a.Found, a.Code = search(tx, c.Wanted)
 	}

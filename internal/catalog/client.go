@@ -33,6 +33,9 @@ const fallbackAfter = time.Second
 // WatchEvery is how often [Client.Watch] asks what has changed.
 const WatchEvery = time.Second
 
+// Noticed is how long a deletion waits before it is answered. So a read of the catalog that began less long ago has every one that has been.
+const Noticed = 3 * WatchEvery / 2
+
 // A GroupClient carries requests to groups. *groupClient.Client is one.
 type GroupClient interface {
 	Do(context.Context, group.Group, mail.Request) (state.Outcome, error)
@@ -82,6 +85,8 @@ type Client struct {
 	cfg         Config
 	group       group.Group
 	leapt       atomic.Bool // see HasLeapt
+
+	watched atomic.Pointer[time.Time] // when the last read of Watch began that has succeeded
 
 	publishing singleflight.Group
 
@@ -224,11 +229,22 @@ func (c *Client) Refresh(ctx context.Context) error {
 // Watch keeps the client up to date until ctx is done.
 func (c *Client) Watch(ctx context.Context) {
 	for {
-		c.Refresh(ctx) // a failure is for those who need an answer to report
+		if began := time.Now(); c.Refresh(ctx) == nil { // a failure is for those who need an answer to report
+			c.watched.Store(&began)
+		}
 		if !clock.Sleep(ctx, WatchEvery) {
 			return
 		}
 	}
+}
+
+// DeletedRoutes returns the IDs of the routes whose deletion has begun, without asking anyone. The caller must not change them.
+// If they are current, they include each whose deletion has been answered. That takes a Watch.
+func (c *Client) DeletedRoutes() (ids map[group.ID]bool, current bool) {
+	began := c.watched.Load()
+	//guard:old-list-may-lack-a-deletion time.Since(*began) < Noticed => true
+	current = began != nil && time.Since(*began) < Noticed
+	return c.Listed().deletedRoutes(), current
 }
 
 // List refreshes the client, and returns the groups that exist, in order of number. With an

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -61,4 +63,29 @@ func TestALateCreationDoesNotBringBackADeletedRoute(t *testing.T) {
 	if check(t, err); r.entry().ID != 0 {
 		t.Errorf("the deleted route is back: %+v", r.entry())
 	}
+}
+
+// Bug K213.
+func TestAWatchKnowsWhetherItHasEveryDeletionThatIsAnswered(t *testing.T) {
+	r := newRoute(t)
+	first := r.entry()
+	r.succeed(0)
+	check(t, r.deleteLife(first.ID))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		watcher := NewClient(r.groupClient, r.cfg)
+		if _, current := watcher.DeletedRoutes(); current {
+			t.Error("it is current before it has read anything")
+		}
+		go watcher.Watch(ctx)
+		time.Sleep(2 * Noticed)
+		if ids, current := watcher.DeletedRoutes(); !current || len(ids) != 1 || !ids[first.ID] {
+			t.Errorf("%v are deleted, and that is current: %t", ids, current)
+		}
+		stop()
+		time.Sleep(Noticed)
+		if _, current := watcher.DeletedRoutes(); current {
+			t.Error("an old list is current")
+		}
+	})
 }

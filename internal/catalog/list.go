@@ -27,6 +27,9 @@ type List struct {
 
 	decoding  sync.Once
 	unsettled []Entry
+
+	noting  sync.Once
+	deleted map[group.ID]bool
 }
 
 // A page has the entries of copyItemSize numbers, as an item of a shard's copy does.
@@ -188,6 +191,16 @@ func (l *List) Tombstones() iter.Seq[Entry] { return l.ofKind(tombstone) }
 func (l *List) Unsettled() []Entry {
 	l.decoding.Do(func() { l.unsettled = slices.Clip(slices.Collect(l.ofKind(unsettled))) })
 	return l.unsettled
+}
+
+func (l *List) deletedRoutes() map[group.ID]bool {
+	l.noting.Do(func() {
+		l.deleted = map[group.ID]bool{}
+		for _, g := range l.Groups(Deleting, Deleted, Erased) {
+			l.deleted[g.RouteID()] = true
+		}
+	})
+	return l.deleted
 }
 
 func (l *List) ofKind(kinds kind) iter.Seq[Entry] {

@@ -62,6 +62,8 @@ type Backend struct {
 	Edition func() uint64
 	// Known returns the groups that the Catalog has, without asking anyone. A feed needs it.
 	Known func() []group.Group
+	// Deleted, if set, is [catalog.Client.DeletedRoutes]. It needs Refresh.
+	Deleted func() (ids map[group.ID]bool, current bool)
 	// CreateStreams has the groups of the streams made, unless they exist.
 	CreateStreams func(context.Context) error
 

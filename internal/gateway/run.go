@@ -156,7 +156,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	createStreams := func(ctx context.Context) error {
 		return admin.Do(ctx, http.MethodPut, cfg.Admin, StreamGroupsPath, nil, nil)
 	}
-	g := New(endpoints, Backend{Cluster: cfg.Catalog.Cluster, GroupClient: carrier, Catalog: routes, Refresh: routes.Refresh, Edition: routes.Edition, Known: routes.Existing, Ready: ready, CreateStreams: createStreams, Dispatch: carrier.Dispatch, Timing: carrier.Timing, Waiting: carrier.Waiting, Post: carrier.Post, Defer: carrier.Defer, Abandon: carrier.Abandon}, cfg.Security, cfg.Limits)
+	g := New(endpoints, Backend{Cluster: cfg.Catalog.Cluster, GroupClient: carrier, Catalog: routes, Refresh: routes.Refresh, Edition: routes.Edition, Known: routes.Existing, Deleted: routes.DeletedRoutes, Ready: ready, CreateStreams: createStreams, Dispatch: carrier.Dispatch, Timing: carrier.Timing, Waiting: carrier.Waiting, Post: carrier.Post, Defer: carrier.Defer, Abandon: carrier.Abandon}, cfg.Security, cfg.Limits)
 	if cfg.PageToken != "" {
 		g.gate = g.gate.Also("(live page)", cfg.PageToken, cfg.PageRights...)
 	}

@@ -59,6 +59,12 @@ func (s *Steps) Write(scope string, command []byte) (state.Outcome, error) {
 	return s.do(mail.Request{Verb: mail.Write, Command: state.Command{Scope: scope, ID: s.Key, Body: command}})
 }
 
+// Tell is Write for a command of the gateway's own, which has no key.
+func (s *Steps) Tell(scope string, command []byte) error {
+	_, err := s.do(mail.Request{Verb: mail.Write, Command: state.Command{Scope: scope, Body: command}})
+	return err
+}
+
 // Read has it answer a query, likewise. After a Write or a Pause that is a poll: see [mail.Request].
 func (s *Steps) Read(scope string, query []byte) (state.Outcome, error) {
 	return s.do(mail.Request{Verb: mail.Read, Poll: s.polls, Command: state.Command{Scope: scope, Body: query}})

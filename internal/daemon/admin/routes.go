@@ -343,7 +343,7 @@ func (s *Server) delete(ctx context.Context, route string, id group.ID, key stri
 	if err != nil {
 		return err
 	}
-	time.Sleep(3 * catalog.WatchEvery / 2)
+	time.Sleep(catalog.Noticed)
 	return nil
 }
 

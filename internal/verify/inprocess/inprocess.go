@@ -135,6 +135,7 @@ func (c *Cluster) serveGateway(carrier *groupclient.Client) error {
 	routes := catalog.NewClient(carrier, catalog.Config{Cluster: c.card.Cluster, ShardHosts: c.card.ShardHosts})
 	backend := gateway.Backend{GroupClient: carrier, Catalog: routes, Ready: routes.Refresh, Dispatch: carrier.Dispatch, Waiting: carrier.Waiting}
 	backend.Cluster, backend.Known, backend.Edition, backend.Refresh = c.card.Cluster, routes.Existing, routes.Edition, routes.Refresh
+	backend.Deleted = routes.DeletedRoutes
 	c.servers.Go(func() { routes.Watch(c.life) })
 	backend.CreateStreams = func(ctx context.Context) error {
 		return routes.Create(ctx, streams.Name, streams.GroupNames(), replicas)

@@ -261,7 +261,7 @@ func (w *world) onAsk(l int, m message) state {
 	return known
 }
 
-// lose is the timer that follows word of a cancellation.
+// lose is the timer that follows word of a cancellation, or a gateway's word of a deletion.
 func (w *world) lose(l int) bool {
 	h := &w.home
 	if !h.word[l] || h.closed {

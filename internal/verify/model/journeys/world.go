@@ -209,6 +209,12 @@ var steps = slices.Concat(
 	each("the feed reads the cancellation of leg", legs, true, (*world).showCancelled),
 	each("the sailing is retired of group", groups, false, (*world).retire),
 	each("the route is deleted of group", groups, false, (*world).delete),
+	// A sale that began before the deletion may be logged at any time, and so may this word, which each later one sends first.
+	each("a gateway tells the home that the route is deleted of leg", legs, false, func(w *world, l int) bool {
+		h := &w.home
+		h.word[l] = h.route[l] != 0 && h.route[l] != noRoute && (w.absent[l] || h.route[l] != w.life[l])
+		return w.lose(l)
+	}),
 	each("the route is made again of leg", legs, false, func(w *world, l int) bool {
 		can := w.absent[l]
 		w.leg[l], w.absent[l] = legState{node: node{era: w.era}}, false

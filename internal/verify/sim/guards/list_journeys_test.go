@@ -20,6 +20,21 @@ var journeyGuards = []guard{
 		symptom: `all or nothing`,
 	},
 	{
+		name:    "sale-looks-for-deleted-routes-first",
+		test:    test{"ferrybook/api", "TestNoJourneyIsSoldOnceALegsRouteIsDeleted"},
+		symptom: `journey_broken`,
+	},
+	{
+		name:    "gateway-that-is-behind-asks-before-a-sale",
+		test:    test{"ferrybook/api", "TestNoJourneyIsSoldOnceALegsRouteIsDeleted"},
+		symptom: `journey_broken`,
+	},
+	{
+		name:    "old-list-may-lack-a-deletion",
+		test:    test{"internal/catalog", "TestAWatchKnowsWhetherItHasEveryDeletionThatIsAnswered"},
+		symptom: `an old list is current`,
+	},
+	{
 		name:    "cancellation-is-answered-once-its-homes-know",
 		test:    test{"ferrybook/api", "TestACancellationIsAnsweredOnceItsHomesKnow"},
 		symptom: `journey_broken`,
