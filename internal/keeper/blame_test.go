@@ -1,6 +1,12 @@
 package keeper
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
 
 func TestAShardThatSeveralHostsLoseIsNotHeldAgainstTheSecond(t *testing.T) {
 	t.Parallel()
@@ -25,5 +31,20 @@ func TestAShardThatSeveralHostsLoseIsNotHeldAgainstTheSecond(t *testing.T) {
 	}
 	if !lose(workers[1], 4) {
 		t.Error("a host that has lost two shards is not blamed")
+	}
+}
+
+// Bug ZH2. Both may be sent to a machine that loses long packets, and the crew can spare only one.
+func TestWorkersThatLoseAShardAreMovedOneAtATime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, 10)
+	w.steady()
+	g := w.groups[len(w.groups)-1]
+	for _, n := range []group.Node{1, 2} {
+		w.worker(g.Crew, n).links = []mail.Link{{Shard: g.Shard(n), Silent: 5 * time.Second}}
+	}
+	w.until("a move", 10*time.Second, func() bool { return len(w.launches) > 0 })
+	if apart := w.until("another", 10*time.Second, func() bool { return len(w.launches) > 1 }); apart < 4*time.Second {
+		t.Errorf("the second is moved %v after the first", apart)
 	}
 }

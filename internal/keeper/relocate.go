@@ -185,7 +185,7 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	for _, w := range s.workers {
 		switch {
 		case w.has == 0, len(w.cutOff) == 0 && !w.lagging && !w.apart, k.beingRelieved(w):
-		case !w.lagging && !w.apart && k.movesInVain(w):
+		case !w.lagging && !w.apart && k.betterStays(w):
 		case slices.ContainsFunc(w.cutOff, s.storesOn):
 			return &s.moves
 		case w.lagging || w.apart || slices.ContainsFunc(s.crew.groups, w.needsCutOffShard):
@@ -195,12 +195,25 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	return b
 }
 
-// movesInVain reports whether most hosts have lost the shards that a worker has, and its groups can do without them.
-// Its successor would do no better, but on those shards' own machine, which is the likeliest to be at fault.
-func (k *Keeper) movesInVain(w *worker) bool {
+// betterStays reports whether a worker's groups can do without the shards that it has lost, and the fault may well lie with those shards'
+// own machine, where its successor would go. That is so if most hosts have lost them. The first hosts to notice look like a few,
+// so a crew's workers also go one at a time: it can spare one.
+func (k *Keeper) betterStays(w *worker) bool {
 	lostByFew := func(shard int) bool { return k.hostsThatLost(shard, nil) <= max(len(k.fleet.hosts)/2, 1) }
 	hasNoVoteToSpare := func(g *crewGroup) bool { return g.down() && g.voters() <= g.Quorum() }
-	return !slices.ContainsFunc(w.cutOff, lostByFew) && !slices.ContainsFunc(w.slot.crew.groups, hasNoVoteToSpare)
+	return (!slices.ContainsFunc(w.cutOff, lostByFew) || k.peerHasJustMoved(w.slot)) && !slices.ContainsFunc(w.slot.crew.groups, hasNoVoteToSpare)
+}
+
+// peerHasJustMoved reports whether another worker of a slot's crew is being moved, or has been too lately for any trouble to show.
+func (k *Keeper) peerHasJustMoved(s *slot) bool {
+	untried := func(w *worker) bool { return w.launchedFor == relocation && w.age(k.loop.Now()) < 2*health.Absence }
+	for i := range s.crew.slots {
+		peer := &s.crew.slots[i]
+		if peer != s && (peer.launch.reason == relocation || slices.ContainsFunc(peer.workers, untried)) {
+			return true
+		}
+	}
+	return false
 }
 
 // needsCutOffShard reports whether the worker is of less use to a group for want of its peers'

@@ -8,6 +8,9 @@
 
 **Cost.** If only a minority of hosts reach a shard, its nodes may stay out for up to four minutes while their routes serve.
 
-**What is left.** One seed of the 256 still waits 8 s. There the workers are moved for getting no votes, and that was not traced. All four seeds are of those without a catalog, whose failing launches give every host a score.
+**A second fix.** Two seeds of 700 were still late. The first hosts to notice the shard's loss look like a few, so two workers were moved to the bad machine within 0.4 s. While its routes do without the shard, a crew's workers now move one at a time, 4.4 s apart. That left one seed of 1,600. The cost is that wait for the second of two workers on a host that is really cut off.
 
-**Test.** The same, whose seed 6 failed. For what is left, `sim.TestNoWriteIsEverLateBesideAMachineThatLosesLongPackets`, which is expected to fail, and today does so in seed 102.
+**What is left.** One worker is on the bad machine already, and another is sent there. Once the crew is down, every sound host counts as having lost a shard that it needs, so successors go to the bad machine too, even just after one has fallen silent there. All such seeds are of those without a catalog, whose failing launches give every host a score.
+
+**Tests.** The same, whose seed 6 failed, and `keeper.TestWorkersThatLoseAShardAreMovedOneAtATime`. For what is left, `sim.TestNoWriteIsEverLateBesideAMachineThatLosesLongPackets` is expected to fail.
+It searched up to 2,000 seeds, which could take six minutes and would now often find none. Its workers last 15 s instead of an hour, and 7 seeds of 120 are late.

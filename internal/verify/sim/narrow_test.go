@@ -75,27 +75,23 @@ func TestOneMachineThatLosesLongPacketsStopsNoRoute(t *testing.T) {
 	t.Parallel()
 	losesAll := func(w *world, bad *host) { w.cuts = []*cut{{bad.place, ^bad.place}, {^bad.place, bad.place}} }
 	for _, seed := range []uint64{0, 1, 2, 12} {
-		if err := besideABadMachine(t, seed, seed >= 12, losesAll); err != nil {
+		if err := besideABadMachine(t, seed, seed >= 12, time.Hour, losesAll); err != nil {
 			t.Errorf("seed %d, if the machine loses all its packets: %v", seed, err)
 		}
 	}
 	for seed := range uint64(16) { // it turns on where the workers land
-		if err := besideABadMachine(t, seed, seed >= 12, losesLong); err != nil {
+		if err := besideABadMachine(t, seed, seed >= 12, time.Hour, losesLong); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
 
-// Bug ZH2. About one seed in 256 is late, and any change shifts them. So the search begins at the last that was, and goes on until one is.
+// Bug ZH2. It takes a new worker on the bad machine, so short lives bring it out. About one seed in 17 is then late.
 func TestNoWriteIsEverLateBesideAMachineThatLosesLongPackets(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it may take hundreds of seeds")
-	}
 	t.Parallel()
-	const first, most = 732, 2000
 	var err error
-	for seed := uint64(first); err == nil && seed < first+most; seed++ {
-		if err = besideABadMachine(t, seed, false, losesLong); err != nil {
+	for seed := uint64(0); err == nil && seed < 1000; seed++ {
+		if err = besideABadMachine(t, seed, false, 15*time.Second, losesLong); err != nil {
 			err = fmt.Errorf("seed %d: %w", seed, err)
 		}
 	}
@@ -105,14 +101,14 @@ func TestNoWriteIsEverLateBesideAMachineThatLosesLongPackets(t *testing.T) {
 func losesLong(w *world, bad *host) { w.director = narrowLink{w, bad, map[socket]time.Duration{}} }
 
 // besideABadMachine has six routes take writes for forty seconds after a fault of one machine, and reports one that was late.
-func besideABadMachine(t *testing.T, seed uint64, catalog bool, fault func(w *world, bad *host)) error {
+func besideABadMachine(t *testing.T, seed uint64, catalog bool, lifetime time.Duration, fault func(w *world, bad *host)) error {
 	opt := options()
 	if *traced {
 		opt.Trace = os.Stdout
 	}
 	w := newWorld(newDice(seed), plan{
 		sizes: slices.Repeat([]int{5}, 6), nodesPerWorker: 6, keepers: 1, scale: 1, retention: time.Hour, wary: true, catalog: catalog,
-		lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+		lifetime: lifetime, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
 	}, opt)
 	w.launchers = w.launchers[:len(w.shards)]
 	for i, l := range w.launchers {
