@@ -15,7 +15,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [TZ1](tz1-a-sleeper-in-doubt-loses-its-machine.md) With every clock right, a hold outlasted its end after a reboot
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
-- [K213](k213-a-deleted-route-leaves-a-sale-partial.md) A journey is sold in part if a leg's route has been deleted
 - [CB3](cb3-a-reboot-put-off-a-date.md) A reboot put off `Stream-Expires-At`; its fix lost streams (CG1), and was undone
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
@@ -932,6 +931,7 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [CE3](ce3-a-failed-reply-was-blamed-for-leaders.md) After three changes of leader, the retry of an answered write got 504 again
 - [CE4](ce4-a-sale-waits-for-the-rechecks.md) After a restore, a sale waits for nearly all the rechecks (open)
 - [BC12](bc12-homes-and-legs-waited-for-each-other.md) Homes and their legs' routes waited for each other's places
+- [K213](k213-a-deleted-route-leaves-a-sale-partial.md) A journey was sold in part if a leg's route had been deleted
 - [QM4](qm4-a-harmless-call-is-barred.md) A harmless call was held back after leaders had died beside it
 - [K280](k280-tests-that-pass-by-their-seeds.md) Stories passed by their seeds' luck, and hid four bugs
 - [K280](k280-stories-of-sleep-passed-by-luck.md) Stories of sleep passed by their seeds' luck, and a timer hid an outage
