@@ -24,11 +24,8 @@ import (
 // others only keep their keepers back until the catalog has records.
 func (r *running) found(ctx context.Context, mirror *witness.Mirror) error {
 	records := r.awaitCatalog
-	if !r.runs(topology.Keeper) { // it is in no hurry, and a thousand such would swamp the catalog's shards
-		records = func(ctx context.Context) error {
-			clock.Sleep(ctx, time.Duration(len(r.topology.Machines))*lookEvery)
-			return r.awaitCatalog(ctx)
-		}
+	if !r.runs(topology.Keeper) {
+		records = r.overhearCatalog
 	}
 	if r.founding {
 		listed := r.topology.List.Shards()
@@ -81,8 +78,12 @@ func untilFounded(ctx context.Context, step func(context.Context) error) bool {
 	}
 }
 
-// latecomers is how long a founding waits for one more shard.
-const latecomers = 10 * time.Second
+const (
+	// latecomers is how long a founding waits for one more shard.
+	latecomers = 10 * time.Second
+	// overhearEach, times the machines, is how long one without a keeper leaves the catalog's shards alone.
+	overhearEach = 100 * time.Millisecond
+)
 
 // awaitShards waits for as long as shards keep coming, since the first routes are placed on those that are up.
 func awaitShards(ctx context.Context, findDown func(context.Context) []int) {
@@ -121,6 +122,18 @@ func (r *running) awaitCatalog(ctx context.Context) error {
 		err = fmt.Errorf("%s has yet to create it", r.topology.Seeds()[0].Host)
 	}
 	return err
+}
+
+// overhearCatalog is awaitCatalog for a machine that is in no hurry. A thousand such would swamp the catalog's shards. But as a
+// rule a list of machines comes first which the catalog has held, and so shows that it exists.
+func (r *running) overhearCatalog(ctx context.Context) error {
+	patience := time.Duration(len(r.topology.Machines)) * overhearEach
+	for began := time.Now(); time.Since(began) < patience && clock.Sleep(ctx, min(patience, time.Second)); {
+		if l := r.member.List(); l.Cluster == r.cluster && l.Revision > 0 {
+			return nil
+		}
+	}
+	return r.awaitCatalog(ctx)
 }
 
 func (r *running) inspectCatalog(ctx context.Context) (records.Inventory, error) {

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/collector"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
@@ -135,7 +136,9 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	on.Started(m.info())
 
 	// The control port outlasts instances, since it is how the next one is found.
-	member := m.newMember(control, tokenless, on)
+	polite := control.Polite()
+	defer polite.Close()
+	member := m.newMember(polite, tokenless, on)
 	var api switchable
 	if m.awaitsFoundingInPlace() { // a seed that has joined, and has lost its folder, needs the list for that
 		early := http.NewServeMux()
@@ -387,10 +390,12 @@ func open(ctx context.Context, api *admin.Server, create bool) bool {
 				return true
 			}
 		}
-		select {
-		case <-ctx.Done():
+		pause := 100 * time.Millisecond
+		if !create { // nothing waits for it
+			pause = max(pause, time.Duration(len(api.Topology().Machines))*lookEvery)
+		}
+		if !clock.Sleep(ctx, pause) {
 			return false
-		case <-time.After(100 * time.Millisecond):
 		}
 		if time.Now().After(complain) {
 			slog.Warn("the cluster is not ready yet", "cause", err)

@@ -30,6 +30,8 @@ type loop struct {
 	tick      time.Duration
 	nextStart time.Duration // of calls
 	leisure   leisure
+	lag       lag
+	backlog   backlog
 	chores    chores
 
 	conns    map[int]*conn // by file descriptor
@@ -107,6 +109,9 @@ func (l *loop) turn(door *door, p *poller, scratch []byte, timeout time.Duration
 		return 0, nil
 	}
 	until := woke + l.spacing(leisure)
+	if len(l.held) > 0 {
+		until = max(until, woke+l.lag.lull(woke, woke-l.held[0].due))
+	}
 	if len(l.agenda) > 0 {
 		until = min(until, max(l.agenda[0].at, l.nextStart))
 		timeout = min(timeout, l.agenda[0].at-l.now())
@@ -146,13 +151,25 @@ func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 	}
 	l.startPages(now)
 	l.collect()
-	l.held = slices.DeleteFunc(l.held, func(c *call) bool { return l.settle(c, now) })
+	l.settleHeld(now)
 	l.flush()
 	if now >= l.nextScan {
 		l.nextScan = now + time.Second
 		l.closeStalled(now)
 	}
 	return again
+}
+
+// settleHeld answers the calls that need be held no longer. An overload brings thousands, and it must not have each turn look at them all.
+func (l *loop) settleHeld(now time.Duration) {
+	seen := l.backlog.seen
+	if seen < manyHeld || l.lease.grant != l.backlog.grant || now >= l.backlog.due {
+		if seen, l.backlog.due = 0, now+backlogEvery; l.lease != nil {
+			l.backlog.grant = l.lease.grant
+		}
+	}
+	l.held = l.held[:seen+len(slices.DeleteFunc(l.held[seen:], func(c *call) bool { return l.settle(c, now) }))]
+	l.backlog.seen = len(l.held)
 }
 
 // startDue starts the calls whose delay is over.
@@ -205,6 +222,7 @@ func (l *loop) settle(c *call, now time.Duration) (answered bool) {
 	//guard:answers-wait-until-new-standby-is-covered l.lease.IsCovered() => true
 	//guard:answer-waits-until-its-step-is-saved c.isWitnessed() => true
 	case l.lease.clears(c.ticket) && l.lease.IsCovered() && c.isWitnessed():
+		l.lag.answered(now - c.due)
 		l.answer(c.conn, &c.answer)
 	case now-c.due > store.Longest && !c.isWitnessed():
 		l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errUnwitnessed})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/daemon/keyring"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
@@ -23,5 +24,27 @@ func TestAStarvedServerIsAskedForOneHandshake(t *testing.T) {
 	defer v.mu.Unlock()
 	if n := len(v.conns) / 2; n != 1 {
 		t.Errorf("%d connections", n)
+	}
+}
+
+// Bug QO4.
+func TestServersThatAreLateTogetherKeepTheirConnections(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 2, auth.Security{})
+	cfg, first := behindValve(t, cfg, 0)
+	cfg, second := behindValve(t, cfg, 1)
+	p := dial(t, cfg)
+	listen(t, p, mailbox.Address{Name: "a"})
+	first.frozen.Store(true)
+	second.frozen.Store(true)
+	p.mu.Lock()
+	conn := p.servers[0].line.conn
+	for _, s := range p.servers {
+		s.line.doubt()
+	}
+	p.mu.Unlock()
+	time.Sleep(patience + giveUpAfter + maxRedial)
+	if conn.IsClosed() {
+		t.Error("it has hung up")
 	}
 }

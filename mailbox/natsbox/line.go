@@ -37,6 +37,8 @@ const (
 	// handshake, is passed over. After giveUpAfter it is dialled again.
 	patience    = 250 * time.Millisecond
 	giveUpAfter = 3 * time.Second
+	// longestSilence takes giveUpAfter's place while several servers are late.
+	longestSilence = 5 * giveUpAfter
 
 	// No server comes back sooner than minRedial, and its workers' dials take the cores that it starts on.
 	minRedial = 2 * health.Retry
@@ -89,13 +91,14 @@ func open(p *Post, s *server, spare int) *line {
 		listeners: map[*listener][]*nats.Subscription{},
 	}
 	l.life, l.end = context.WithCancel(p.life)
-	p.tasks.Go(l.run)
+	p.tasks.Go(func() { l.run(spare) })
 	return l
 }
 
-func (l *line) run() {
+func (l *line) run(spare int) {
 	p := l.post
-	overdue := time.AfterFunc(patience, func() {
+	// In an overload every handshake is late, and each has one more server dialled.
+	overdue := time.AfterFunc(time.Duration(1+spare)*patience, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if l.state == opening {
@@ -158,7 +161,7 @@ func (l *line) serve(connected func()) error {
 	if err := l.judge(conn.ConnectedServerName()); err != nil {
 		return err
 	}
-	lan.GiveUpAfter(d.tcp, 0)
+	lan.GiveUpAfter(d.socket.tcp, 0)
 	if p.cfg.User != "" || p.cfg.Credentials != "" { // an account's own limit is announced just after the login
 		if err := conn.FlushTimeout(giveUpAfter); err != nil {
 			return err
@@ -290,13 +293,14 @@ func (l *line) doubt() {
 	conn := l.conn
 	if conn != nil && !l.probing {
 		l.probing = true
-		l.post.tasks.Go(func() { l.probe(conn) })
+		tcp := l.socket.tcp
+		l.post.tasks.Go(func() { l.probe(conn, tcp) })
 	}
 }
 
 // probe finds out whether the server is there. A late one keeps its connection
 // for a while: if the machine is merely busy, dialling again makes that worse.
-func (l *line) probe(conn *nats.Conn) {
+func (l *line) probe(conn *nats.Conn, tcp net.Conn) {
 	p := l.post
 	whileConnected := func(f func()) {
 		p.mu.Lock()
@@ -308,7 +312,13 @@ func (l *line) probe(conn *nats.Conn) {
 	err := conn.FlushTimeout(patience)
 	if errors.Is(err, nats.ErrTimeout) {
 		whileConnected(func() { l.become(silent) })
+		// A kernel that is silent ends the connection. One that answers may be a proxy's, but hardly for several servers at once.
+		lan.GiveUpAfter(tcp, giveUpAfter)
+		defer lan.GiveUpAfter(tcp, 0)
 		err = conn.FlushTimeout(giveUpAfter)
+		for waited := giveUpAfter; errors.Is(err, nats.ErrTimeout) && waited < longestSilence && p.hasSeveralLate(); waited += giveUpAfter {
+			err = conn.FlushTimeout(giveUpAfter)
+		}
 	}
 	if err != nil {
 		conn.Close()
@@ -318,4 +328,17 @@ func (l *line) probe(conn *nats.Conn) {
 		l.probing, l.unsure = false, tray{}
 		l.become(up)
 	})
+}
+
+// hasSeveralLate reports whether more than one server is late with the answer to a probe.
+func (p *Post) hasSeveralLate() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	late := 0
+	for _, s := range p.servers {
+		if s.state() == silent {
+			late++
+		}
+	}
+	return late > 1
 }

@@ -19,6 +19,7 @@ type rota struct {
 	next      time.Duration // the earliest
 	letters   int           // since the last round
 	waryUntil time.Duration
+	rest      time.Duration // added to the time between rounds
 }
 
 // sent is told of each letter, and reports whether that calls for a round.
@@ -28,8 +29,13 @@ func (r *rota) sent(servers int, now time.Duration) (due bool) {
 	if servers == 1 || now < r.next || lull {
 		return false
 	}
-	r.next, r.letters = now+roundGap(servers), 0
+	r.next, r.letters = now+roundGap(servers)+r.rest, 0
 	return true
+}
+
+// usually is told how long most servers take. If that is long, the machines are overloaded, and pings must not add to that.
+func (r *rota) usually(delay time.Duration) {
+	r.rest = min(max(16*(delay-shedDelay/2), 0), health.Tick)
 }
 
 // timed is told how long a ping took. One that is slow ends the lulls, since it takes many to tell loss from chance.

@@ -72,3 +72,20 @@ func TestQuietHubsLeaveASlowServerWithinFiveSeconds(t *testing.T) {
 		}
 	}
 }
+
+// Bug QO4.
+func TestAHubPingsLessWhileMostServersAreLate(t *testing.T) {
+	const usual = 50 * time.Millisecond
+	var r rota
+	rounds := 0
+	for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
+		if r.sent(16, now) {
+			rounds++
+			r.usually(usual)
+			r.timed(usual, now)
+		}
+	}
+	if rounds > 20 {
+		t.Errorf("%d rounds", rounds)
+	}
+}

@@ -141,6 +141,7 @@ func (p *Post) pingAll() {
 		return
 	}
 	like := p.usual.update(connected, p.now())
+	p.rota.usually(like)
 	for _, s := range connected {
 		if !s.pinging {
 			p.ping(s, like)

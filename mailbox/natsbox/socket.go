@@ -24,7 +24,6 @@ type dialer struct {
 	ctx    context.Context
 	link   auth.Security
 	judge  func(name string) error // of a server that has proved itself
-	tcp    net.Conn
 	socket *socket
 }
 
@@ -55,7 +54,7 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.tcp, d.socket = conn, &socket{Conn: rawio.Conn(conn), raw: raw, unread: greeting}
+	d.socket = &socket{Conn: rawio.Conn(conn), tcp: conn, raw: raw, unread: greeting}
 	return d.socket, nil
 }
 
@@ -64,6 +63,7 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 // would stop the sender too.
 type socket struct {
 	net.Conn
+	tcp    net.Conn // under that
 	raw    syscall.RawConn
 	reads  atomic.Uint32
 	unread []byte // what came before the server's proof

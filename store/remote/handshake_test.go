@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -31,7 +32,13 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 
 func TestAStarvedShardIsAskedForOneHandshake(t *testing.T) {
 	t.Parallel()
-	cfg := shard.Config{Security: withTLS(t)}
+	t.Run("TLS", func(t *testing.T) { starveShard(t, withTLS(t)) })
+	t.Run("a proof", func(t *testing.T) { starveShard(t, auth.Security{Token: "token", Own: true}) }) // bug QO4
+}
+
+func starveShard(t *testing.T, link auth.Security) {
+	t.Parallel()
+	cfg := shard.Config{Security: link}
 	l, err := cfg.Security.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -4,7 +4,6 @@ package httpjson
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/resolve"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/base/wary"
@@ -179,15 +179,16 @@ func NewClient(s auth.Security) (*Client, error) {
 		scheme = "https://"
 	}
 	transport := &http.Transport{DialContext: resolve.Dialer(new(net.Dialer)), TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
+	transport.TLSHandshakeTimeout = handshakePatience
 	transport.DisableCompression = true // or it would unpack a body before that is checked
 	return Client{scheme: scheme, link: s}.over(transport), nil
 }
 
 // over returns the client with connections of its own, which are made like model's.
 func (c Client) over(model *http.Transport) *Client {
-	c.model, c.pools = model, &pools{model: model.Clone()}
+	c.model, c.pools = model, &pools{model: model.Clone(), ward: c.ward}
 	if c.link.Challenges() {
-		c.pools.model.DialContext = c.challenging(model.DialContext, cmp.Or(model.TLSHandshakeTimeout, handshakePatience))
+		c.pools.model.DialContext = c.challenging(model.DialContext)
 	}
 	c.http = &http.Client{Transport: c.pools}
 	return &c
@@ -195,15 +196,30 @@ func (c Client) over(model *http.Transport) *Client {
 
 // Polling returns a client on the same link, with connections of its own, for calls that are frequent and
 // may be repeated. It repeats one whose idle connection turns out to be broken. And it gives up
-// connecting after a time, where net/http would go on for minutes after the call has ended.
+// on a silent kernel after a time, where net/http would go on for minutes after the call has ended.
 func (c *Client) Polling(patience time.Duration) *Client {
 	transport := c.model.Clone()
 	transport.DialContext = resolve.Dialer(&net.Dialer{Timeout: patience})
-	transport.TLSHandshakeTimeout = patience
-	polling := c.over(transport)
+	polling := *c
 	polling.repeats, polling.ward = true, newWard()
-	return polling
+	return polling.over(transport)
 }
+
+// Polite returns a client on the same link, with connections of its own, for routine calls to which silence is a safe answer.
+// While a server owes it a late answer, its calls wait for that. So it asks each the less, the slower that is.
+// A server whose kernel is silent too may be gone or cut off, and is tried again after kernelPatience.
+func (c *Client) Polite() *Client {
+	transport := c.model.Clone()
+	transport.DialContext = resolve.Dialer(lan.QuietDialer(kernelPatience))
+	polite := *c
+	polite.ward = nil
+	made := polite.over(transport)
+	made.pools.polite = true
+	return made
+}
+
+// kernelPatience lets a lost packet be sent again.
+const kernelPatience = 2 * time.Second
 
 // Once returns a client on the same link that keeps no connection, for rare calls of very many servers.
 func (c *Client) Once() *Client {

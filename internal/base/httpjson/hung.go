@@ -14,12 +14,15 @@ import (
 )
 
 const (
-	// suspectAfter is how long a server may owe an answer before it is tried with a sentinel.
-	suspectAfter = 500 * time.Millisecond
+	// A server may owe suspectCalls answers, and any number for suspectAfter, before it is tried with a sentinel.
+	// One that is only late is thus spared that connection.
+	suspectCalls, suspectAfter = 4, 500 * time.Millisecond
 	// sentinelPatience is how long the server's kernel has to take a sentinel, and each byte on it.
 	sentinelPatience = time.Second
 	// sentinelLife is how long a kernel's word counts. It may be a proxy's, which acknowledges for the dead.
 	sentinelLife = 2 * time.Second
+	// maxCrowd bounds how much longer that is while several servers hang.
+	maxCrowd = 4
 )
 
 // A ward keeps calls away from servers that hang.
@@ -42,6 +45,7 @@ func newWard() *ward { return &ward{life: sentinelLife, debtors: map[string]*deb
 // A debtor is a server that owes an answer.
 type debtor struct {
 	since    time.Time
+	calls    int // since then
 	tried    bool
 	wanted   bool     // a call has come since the sentinel was made
 	sentinel net.Conn // nil until one is connected
@@ -56,11 +60,11 @@ func (w *ward) await(ctx context.Context, addr string) error {
 	case d == nil:
 		d = &debtor{since: time.Now()}
 		w.debtors[addr] = d
-	case !d.tried && time.Since(d.since) > suspectAfter:
+	case !d.tried && d.calls >= suspectCalls && time.Since(d.since) > suspectAfter:
 		d.tried, d.ended = true, make(chan struct{})
 		go w.watch(addr, d)
 	}
-	d.wanted = true
+	d.wanted, d.calls = true, d.calls+1
 	sentinel, ended := d.sentinel, d.ended
 	w.mu.Unlock()
 	if sentinel == nil {
@@ -97,7 +101,7 @@ func (w *ward) post(addr string, d *debtor) bool {
 	}
 	defer conn.Close()
 	lan.GiveUpAfter(conn, sentinelPatience)
-	conn.SetDeadline(time.Now().Add(w.life))
+	conn.SetDeadline(time.Now().Add(w.life * w.crowd()))
 	io.WriteString(conn, "awake?\r\n\r\n") // which is neither HTTP nor TLS
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -111,8 +115,24 @@ func (w *ward) post(addr string, d *debtor) bool {
 	return d.wanted && errors.Is(err, os.ErrDeadlineExceeded)
 }
 
+// crowd returns by how many a sentinel's life is multiplied. Several servers that are silent at once are
+// more likely starved than dead, and each sentinel adds to their work.
+func (w *ward) crowd() (tried time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, d := range w.debtors {
+		if d.tried {
+			tried++
+		}
+	}
+	return min(max(tried, 1), maxCrowd)
+}
+
 // acquit is told that a server has answered or refused a call.
 func (w *ward) acquit(addr string) {
+	if w == nil {
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.release(addr)

@@ -36,15 +36,15 @@ func proving(s auth.Security, next http.Handler) http.HandlerFunc {
 
 type dialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
 
-// challenging returns a dial whose connections lead to a server that has proved itself, within a time.
-func (c *Client) challenging(dial dialFunc, patience time.Duration) dialFunc {
+// challenging returns a dial whose connections lead to a server that has proved itself.
+func (c *Client) challenging(dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, network, addr)
 		if err != nil {
 			return nil, err
 		}
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		conn.SetDeadline(time.Now().Add(patience))
+		conn.SetDeadline(time.Now().Add(handshakePatience))
 		if err := c.challenge(conn, addr); err != nil {
 			conn.Close()
 			return nil, err
@@ -53,7 +53,8 @@ func (c *Client) challenging(dial dialFunc, patience time.Duration) dialFunc {
 	}
 }
 
-// handshakePatience is how long a server has for its proof, unless the client says otherwise. It has hung up by then.
+// handshakePatience is how long a server has for its proof, or for TLS. It has hung up by then. A starved one
+// would get to nothing else, if its callers gave up sooner and began again.
 const handshakePatience = listener.AuthTimeout
 
 func (c *Client) challenge(conn net.Conn, addr string) error {

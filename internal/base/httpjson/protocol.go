@@ -23,7 +23,7 @@ func NewFleetClient(s auth.Security) (*Client, error) {
 		return nil, err
 	}
 	c.fleet, c.ward = true, newWard()
-	return c, nil
+	return c.over(c.model), nil
 }
 
 func nameProtocol(h http.Header) { h.Set(protocolHeader, strconv.Itoa(protocol.Number)) }

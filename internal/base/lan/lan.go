@@ -29,9 +29,15 @@ func GiveUpAfter(c net.Conn, patience time.Duration) {
 // Dialer returns a dialer whose connections fail once the server's kernel has been silent for so long.
 // That tells a server which is gone or cut off from a slow one, whose kernel still answers.
 func Dialer(silence time.Duration) *net.Dialer {
+	d := QuietDialer(silence)
+	d.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2}
+	return d
+}
+
+// QuietDialer is Dialer without a probe each second. It notices only a silence that follows a write.
+func QuietDialer(silence time.Duration) *net.Dialer {
 	return &net.Dialer{
-		Timeout:         silence,
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2},
+		Timeout: silence,
 		Control: func(_, _ string, socket syscall.RawConn) error { // TCP sends no keep-alives while data is unacknowledged
 			return socket.Control(func(fd uintptr) { setUserTimeout(fd, silence) })
 		},

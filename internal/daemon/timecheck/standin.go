@@ -19,7 +19,7 @@ const (
 // StandIn returns ask, which puts a launcher's question to the `up` at an address. While that hangs, it asks
 // the last jury that `up` named. It lacks what `up` remembers of their clocks, so it only ever says that they vouch for this one.
 func StandIn(control *httpjson.Client, up string, ask platform.ClockCheck) platform.ClockCheck {
-	c := Checker{Control: control.Polling(dialTimeout), Now: time.Now, past: &past{wrong: map[string]bool{}}}
+	c := Checker{Control: control.Polite(), Now: time.Now, past: &past{wrong: map[string]bool{}}}
 	var (
 		last  jury
 		named time.Time

@@ -29,9 +29,6 @@ const (
 	// tolerance is less than the doubt at which a route's writes wait.
 	tolerance  = 1500 * time.Millisecond
 	askTimeout = time.Second
-	// dialTimeout lets a slow connection be made for a later call. Without it each call to a witness that
-	// hangs would leave one behind.
-	dialTimeout = 3 * askTimeout
 	// firstPatience is how long those who are asked first have, before the rest are asked too.
 	firstPatience = 50 * time.Millisecond
 
@@ -69,7 +66,7 @@ func HandleTime(mux *http.ServeMux, now func() time.Time) {
 // Handle adds the call of this machine's launchers.
 func (c Checker) Handle(mux *http.ServeMux) {
 	c.past = &past{wrong: map[string]bool{}}
-	c.Control = c.Control.Polling(dialTimeout)
+	c.Control = c.Control.Polite()
 	mux.HandleFunc("GET "+juryPath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, c.jury()) })
 	mux.HandleFunc("GET "+platform.ClockPath, func(w http.ResponseWriter, r *http.Request) {
 		ahead, err := c.ahead(r.Context())

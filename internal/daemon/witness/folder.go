@@ -22,7 +22,8 @@ const saveTimeout = 10 * time.Second
 // Recall returns the histories that a data folder remembers, by shard. It fails if the folder has lost any
 // to damage: a witness that had forgotten would vouch for old disks.
 func Recall(dir string) (map[int]History, error) {
-	found, lostNote := notes(dir) // first, since a note goes once the file has what it says
+	copied := readLandmark(dir)   // before the files that it copies, which may be saved meanwhile
+	found, lostNote := notes(dir) // next, since a note goes once the file has what it says
 	histories, err := readReport(filepath.Join(dir, datadir.ProgressFile))
 	if spare, lost := readReport(filepath.Join(dir, datadir.SpareProgressFile)); err != nil && !errors.Is(lost, fs.ErrNotExist) {
 		slog.Warn("the data folder's note of how far the shards have come cannot be read, so its spare copy is tried", "err", err)
@@ -43,7 +44,7 @@ func Recall(dir string) (map[int]History, error) {
 	//guard:folder-remembers-what-its-deputy-witnessed runs => report{-1: runs[-1]}
 	histories.takeRuns(runs)
 	//guard:machine-remembers-what-its-reverted-folder-does-not skip
-	histories.takeLandmark(dir)
+	histories.takeLandmark(copied)
 	return histories, nil
 }
 

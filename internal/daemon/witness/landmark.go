@@ -30,11 +30,17 @@ func (f *markFile) copyMark(dir string, k mark) {
 	})
 }
 
-// takeLandmark raises a data folder's report to what its landmark says.
-func (r report) takeLandmark(dir string) {
+// A landmark is what the copies of a data folder's files have said.
+type landmark struct {
+	copies string
+	known  report
+	marks  []mark
+}
+
+func readLandmark(dir string) landmark {
 	copies := datadir.Copies(dir)
 	if copies == "" {
-		return
+		return landmark{}
 	}
 	known, err := readReport(filepath.Join(copies, datadir.ProgressFile))
 	marks, lostMark := readMarks(copies)
@@ -44,15 +50,20 @@ func (r report) takeLandmark(dir string) {
 	}
 	known.takeRuns(runs)
 	known.takeMarks(marks...)
-	r.takeMarks(marks...)
+	return landmark{copies, known, marks}
+}
+
+// takeLandmark raises a data folder's report to what its landmark says.
+func (r report) takeLandmark(l landmark) {
+	r.takeMarks(l.marks...)
 	var older int
-	for number, h := range known {
+	for number, h := range l.known {
 		if r[number].lacks(h).heldRecords() {
 			r[number], older = h, older+1
 		}
 	}
 	if older > 0 {
-		slog.Error("the data folder is older than this machine remembers it: its volume has been reverted, or it is a copy. If this is the newest folder, and only a trial has run here, stop `up` and delete the landmark", "shards", older, "landmark", copies)
+		slog.Error("the data folder is older than this machine remembers it: its volume has been reverted, or it is a copy. If this is the newest folder, and only a trial has run here, stop `up` and delete the landmark", "shards", older, "landmark", l.copies)
 	}
 }
 

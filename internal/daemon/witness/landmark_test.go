@@ -3,8 +3,11 @@ package witness
 import (
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -172,5 +175,31 @@ func TestAnUpgradeIsRepeatedAfterTheWayBack(t *testing.T) {
 				t.Errorf("%s: the second upgrade ends with %v", name, err)
 			}
 		})
+	}
+}
+
+// A deputy reads its folder while `up` saves. The landmark is a pipe here, so that the save comes just as that is read.
+func TestAFolderThatIsSavedWhileItIsReadRaisesNoAlarm(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	folder := golden.Must(datadir.Lock(t.TempDir()))
+	defer folder.Unlock()
+	at := func(count uint64) []byte { return seal(report{0: {{Boot: 1, Count: count}}}, datadir.ProgressFile) }
+	golden.Must(0, errors.Join(folder.WriteCard(datadir.Card{Cluster: "ours"}), folder.LeaveLandmark("ours"), folder.Write(datadir.ProgressFile, at(5))))
+	copied := filepath.Join(datadir.Copies(folder.Path()), datadir.ProgressFile)
+	golden.Must(0, syscall.Mkfifo(copied, 0o600))
+	go func() {
+		pipe := golden.Must(os.OpenFile(copied, os.O_WRONLY, 0))
+		defer pipe.Close()
+		golden.Must(0, folder.Write(datadir.ProgressFile, at(6)))
+		pipe.Write(at(6))
+	}()
+
+	logged := golden.Must(os.Create(filepath.Join(t.TempDir(), "log")))
+	defer logged.Close()
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(logged)
+	found := golden.Must(Recall(folder.Path()))
+	if said := string(golden.Must(os.ReadFile(logged.Name()))); found[0].Count() != 6 || strings.Contains(said, "is older") {
+		t.Errorf("it recalls %+v, and says %q", found, said)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -90,9 +91,11 @@ type Mirror struct {
 	circles circle.Cache
 	copier  datadir.Copier
 	bureau  *bureau
+	polite  func() *httpjson.Client // for the chiefs
 	pulse   pulse
 
 	failedChiefs map[string]time.Time // by host; only fetch uses it
+	fetchTook    atomic.Int64         // about the longest of the last few
 	copiedHeard  report               // see landmark.go; only Save uses it
 
 	mu         sync.Mutex
@@ -127,7 +130,7 @@ func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{}, failedChiefs: map[string]time.Time{},
 		warrants: map[int]quorum.Warrant{}, saved: maps.Clone(remembered), trails: map[int]*[keptTrails]footprint{}, gaps: map[int]gap{},
 	}
-	m.bureau = newBureau(m)
+	m.bureau, m.polite = newBureau(m), sync.OnceValue(func() *httpjson.Client { return m.cfg.Control.Polite() })
 	return m
 }
 
@@ -138,13 +141,13 @@ func (m *Mirror) Run(ctx context.Context) {
 		clock.Sleep(ctx, rand.N(CountEvery)) // machines join together, and must not call the chiefs together
 	}
 	go func() {
-		for clock.Sleep(ctx, CountEvery) {
+		for clock.Sleep(ctx, CountEvery+respitesOfGaps*m.respite()) {
 			m.closeGap(ctx)
 			m.inherit(ctx)
 		}
 	}()
 	var failing bool
-	for turn := rand.IntN(len(m.cfg.Topology().Machines)); clock.Sleep(ctx, CountEvery); turn++ {
+	for turn := rand.IntN(len(m.cfg.Topology().Machines)); clock.Sleep(ctx, CountEvery+m.respite()); turn++ {
 		heard := make(chan struct{})
 		go func() {
 			defer close(heard)

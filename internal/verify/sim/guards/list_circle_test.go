@@ -189,6 +189,18 @@ var circleGuards = []guard{
 		speed:   true,
 	},
 	{
+		name:    "late-answer-costs-no-connection",
+		test:    test{"internal/base/httpjson", "TestLateAnswersCostNoConnection"},
+		symptom: `late answers have cost`,
+		speed:   true,
+	},
+	{
+		name:    "polite-call-waits-for-late-answer",
+		test:    test{"internal/base/httpjson", "TestAPoliteClientAsksNoMoreOfAServerThatOwesAnAnswer"},
+		symptom: `calls have piled up`,
+		speed:   true,
+	},
+	{
 		name:    "call-that-waits-for-hung-server-tries-sentinel",
 		test:    test{"internal/base/httpjson", "TestASentinelFromBeforeASnapshotHoldsUpNoCall"},
 		symptom: `the server is back, and a call gets`,
