@@ -35,6 +35,7 @@ type question struct {
 	List    edition `json:"list,omitzero"`
 	New     bool    `json:"new,omitempty"` // it has never run under this name
 	Cluster string  `json:"cluster,omitempty"`
+	Joined  bool    `json:"joined,omitempty"` // it is in an instance
 }
 
 // An answer has no instance if it disputes the asker's shards.
@@ -65,6 +66,9 @@ func (m *Member) serveState(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	own, v := m.snapshot()
+	if q.Joined && own.Instance == "" {
+		m.hearOfStart()
+	}
 	own.Restoring = m.cfg.Restoring != nil && m.cfg.Restoring()
 	a := answer{own, v.edition, m.dispute(v, q)}
 	if a.Dispute != "" {

@@ -30,4 +30,5 @@ func TestFormatOfQuestions(t *testing.T) {
 	golden.JSON[service]().Pin(g, "such an answer with a trace", service{Trace: Trace{Running: "cluster", Dir: "/data", Stopped: true, Vacated: true, Machines: []string{"host-1:12000"}}})
 	golden.JSON[State]().Pin(g, "the answer of one that is being restored", State{Restoring: true})
 	golden.JSON[State]().Pin(g, "the answer of one that misses a volume", State{Unmounted: "/var/lib/mayfly"})
+	golden.JSON[question]().Pin(g, "the question of one that has joined", question{Host: "host-1", Joined: true})
 }

@@ -103,6 +103,7 @@ type Member struct {
 	kept    members.List // from which the view is drawn
 	changed chan struct{}
 	callers chan topology.Machine // see noteCaller
+	began   chan struct{}         // see tellAll
 
 	mu       sync.Mutex
 	state    State
@@ -118,7 +119,7 @@ func New(cfg Config) *Member {
 	cfg.State.Last = cfg.Last
 	m := &Member{
 		cfg: cfg, patience: askTimeout, started: time.Now(), nonce: rand.Text(), state: cfg.State, kept: cfg.List, changed: make(chan struct{}, 1),
-		found: map[string]string{}, disputed: map[string]string{}, callers: make(chan topology.Machine, 1),
+		found: map[string]string{}, disputed: map[string]string{}, callers: make(chan topology.Machine, 1), began: make(chan struct{}, 1),
 	}
 	m.roll.Timeout, m.roll.Grace = askTimeout, mutePatience
 	m.isNew.Store(cfg.Apply != nil)
@@ -141,7 +142,7 @@ func (m *Member) update(change func(*State)) {
 // Join waits until the machine is in an instance. Until then it tells waiting,
 // after each try, what is in the way. It fails only if ctx or Remember does, or with ErrRefused.
 func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, error) {
-	if _, t := m.snapshot(); m.cfg.Last != "" && circle.IsSmall(t.Topology) {
+	if _, t := m.snapshot(); m.cfg.Last != "" && m.callsAllAtStart(t) {
 		go m.hurry(ctx, t.Machines) // so that all who are dead use up their time together, and before any disk is judged
 	}
 	defer m.early.Store(false)
@@ -194,7 +195,7 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 		}
 		if cause != nil {
 			waiting(cause)
-			clock.Sleep(ctx, wait)
+			m.pause(ctx, wait)
 			if p.rank < 0 {
 				wait = min(wait*5/4, watchEvery, m.callPause())
 			}
@@ -402,7 +403,9 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	if draws {
 		// Another seed may have drawn since the poll. The later of the two sees that now, before it starts anything.
 		_, t := m.snapshot()
-		return m.settle(ctx, m.hurry(ctx, t.Seeds()))
+		if cause = m.settle(ctx, m.hurry(ctx, t.Seeds())); cause == nil {
+			m.tellAll(ctx)
+		}
 	}
 	return cause
 }
@@ -526,7 +529,7 @@ func (m *Member) ask(ctx context.Context, seed topology.Machine, v view) (a answ
 		return answer{State: own}, nil
 	}
 	q := m.question(seed.Host, v)
-	q.Cluster = own.Cluster
+	q.Cluster, q.Joined = own.Cluster, own.Instance != ""
 	ctx, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
 	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, q, &a)

@@ -57,6 +57,7 @@ func (m *Mirror) shardsOfSilentSeeds(unheard []string, silent []reply[recollecti
 }
 
 // judgeEvery is how often a disk is judged again, while its `up` finds out whether the routes could do without it.
+// The first tries come sooner, since those that it waits for are as a rule about to join.
 const judgeEvery = 250 * time.Millisecond
 
 // awaitVerdict returns a verdict under which the disk may serve.
@@ -80,11 +81,11 @@ func (d *disk) awaitVerdict(ctx context.Context, found entry, boot store.Boot) (
 	defer stop()
 	excused := make(chan error, 1)
 	go func() { excused <- d.awaitUnheard(asking, first, found, boot) }()
-	for {
+	for wait := judgeEvery / 10; ; wait = min(wait*3/2, judgeEvery) {
 		select {
 		case err := <-excused:
 			return first, err
-		case <-time.After(judgeEvery):
+		case <-time.After(wait):
 		}
 		if v, err := judge(); err == nil && len(v.Unheard) == 0 {
 			return v, nil
