@@ -100,7 +100,7 @@ func (c *Copies) readAll(ctx context.Context, since Revision, enough int) (resul
 					all.Send()
 					most.Send()
 				}
-				for enough < len(found) && found[shard].err != nil && !errors.Is(found[shard].err, store.ErrGone) && task.Sleep(ctx, stragglerWait) && answered < enough {
+				for enough < len(found) && found[shard].err != nil && !errors.Is(found[shard].err, store.ErrGone) && task.Sleep(ctx, probeEvery) && answered < enough {
 					read()
 				}
 			})()

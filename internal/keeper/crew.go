@@ -194,7 +194,12 @@ func (k *Keeper) checkStaff(s *slot, hurry bool) {
 	if s.settled() {
 		s.busyUntil = 0
 	}
-	if s.empty() && !s.knownVacant {
+	switch {
+	case !s.empty():
+	case k.mayRunUnheard(s):
+		s.knownVacant = false
+		k.callRoll(s, &s.rollCall)
+	case !s.knownVacant:
 		k.checkVacancy(s, hurry)
 	}
 }
@@ -206,7 +211,7 @@ func (k *Keeper) checkVacancy(s *slot, hurry bool) {
 		s.knownVacant = true // a new group
 		return
 	}
-	if len(s.workers) == 0 && k.nothingRuns() {
+	if len(s.workers) == 0 && (k.nothingRuns() || k.runsNowhere(s)) {
 		s.knownVacant = true
 		return
 	}

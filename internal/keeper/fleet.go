@@ -334,7 +334,7 @@ func (k *Keeper) listWorkers(s *launcherState) {
 	asked := k.loop.Now()
 	s.calls.Ask(asked)
 	k.opt.Platform.ListWorkers(s.Name, func(listed []platform.Process, err error) {
-		k.loop.After(health.Doubt, func() {
+		k.loop.After(k.listingPause(), func() {
 			s.listing = false
 			switch f := &k.fleet; {
 			case !s.failing || s.inLine:
@@ -364,7 +364,9 @@ func (k *Keeper) listWorkers(s *launcherState) {
 		for _, p := range listed {
 			running[p.ID] = true
 			k.noteListed(p.Slot)
+			k.dawn.noteListed(p.Slot, k.loop.Now())
 		}
+		k.surveyMore()
 		for _, w := range slices.Clone(s.workers) {
 			// One that was heard after the question may have started after the answer.
 			if w.launcher == s && w.heard < asked && !running[w.Worker] {

@@ -93,11 +93,14 @@ func (k *Keeper) checkIsolation() {
 	if k.fleet.mostlyFailing() {
 		k.shards.ProbeAll()
 	}
+	k.checkDawn()
 	switch {
 	case !k.isolated():
 		b.since = 0
 	case b.since == 0:
 		b.since = now
+	case !k.dawn.over && !k.dawn.heard:
+		k.dawn.isolated = now
 	case now-b.since >= standBackAfter:
 		if !k.standingBack() {
 			k.opt.Logger.Warn("keeper stands back: most launchers and most shards are out of its reach")

@@ -110,6 +110,7 @@ type Keeper struct {
 
 	membership membership
 	isolation  isolation
+	dawn       dawn
 	cover      cover
 	hearing    hearing
 	queue      queue
@@ -137,6 +138,7 @@ func Start(opt Options) *Keeper {
 		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
 		shortage:   shortage{wants: map[string][]mail.Want{}},
 		hearing:    hearing{sought: map[group.Slot]time.Duration{}},
+		dawn:       dawn{running: map[group.Slot]bool{}},
 		rollOrigin: opt.Loop.Rand().Uint64(),
 	}
 	k.shards = reach.New(opt.Loop, opt.Shards, k.kick) // it may have thought itself isolated
@@ -269,6 +271,7 @@ func (k *Keeper) Receive(messages []mail.Message) {
 		case *mail.Lookup:
 			k.heardLookup(m)
 		case *mail.Report:
+			k.dawn.heard = true
 			k.tellEra(m)
 			k.noteHeard(m.Slot)
 			k.heardOf(m.Invocation)
