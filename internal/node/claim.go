@@ -28,12 +28,17 @@ func (n *Node) claim(incarnation store.Incarnation) {
 	life := &n.tenure.life
 	n.life = life
 	bid := store.Bid{Partition: n.cfg.Group.Partition(n.cfg.Self), Incarnation: incarnation, Token: life.Rand().Uint64()}
-	// A bid is harmless to repeat, so one that was lost need not be waited out.
+	// A bid is harmless to repeat, so one that was lost need not be waited out. But a shard that is slow to answer
+	// has the bids of hundreds of nodes, and their repeats would keep it so.
 	bidding := life.Child()
 	var try func()
+	patience := 2 * health.Retry
 	again := bidding.NewTimer(func() { try() })
 	try = func() {
-		again.Reset(bidding.Jitter(2 * health.Retry))
+		again.Reset(bidding.Jitter(patience))
+		if n.crowded() {
+			patience = min(3*patience, store.Timeout)
+		}
 		n.cfg.Shards.Claim(n.cfg.Group.Shard(n.cfg.Self), bid, func(c store.Claim, err error) {
 			switch {
 			case bidding.Closed():
@@ -43,6 +48,7 @@ func (n *Node) claim(incarnation store.Incarnation) {
 				n.testify()
 				n.stop()
 			case err != nil:
+				patience = 2 * health.Retry
 				again.Within(bidding.Jitter(health.Retry))
 			default:
 				again.Stop()

@@ -131,7 +131,7 @@ func (r *rejoin) whenLive(vs views, then func()) {
 	}
 	r.permit.then = then
 	r.permit.complain.Reset(health.Absence)
-	r.permit.patience.Reset(health.Stall)
+	r.permit.patience.Reset(health.Retry) // after a restart of everything, the catalog is no sooner back than its routes could be
 }
 
 func (r *rejoin) complain() {

@@ -12,9 +12,21 @@ import (
 // restartEverything returns how long after its new keeper started the last route of a cluster with a real
 // catalog had written, and how many workers that took. The shards are back so much later than the keeper.
 func restartEverything(t *testing.T, seed uint64, shardsAfter time.Duration) (took time.Duration, workers int) {
+	return restartBy(t, seed, shardsAfter, delay.Latency{P50: 10 * ms, P99: 80 * ms}, restartAll)
+}
+
+// crashEverything is restartAll, after which each disk is known to be whole.
+func crashEverything(w *world) {
+	w.killWorkers()
+	for _, s := range w.shards {
+		w.crash(s)
+	}
+}
+
+func restartBy(t *testing.T, seed uint64, shardsAfter time.Duration, store delay.Latency, restart func(*world)) (took time.Duration, workers int) {
 	w := newWorld(newDice(seed), plan{
 		sizes: slices.Repeat([]int{5}, 8), nodesPerWorker: 8, keepers: 1, scale: 1, catalog: true, wary: true,
-		retention: time.Hour, lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+		retention: time.Hour, lifetime: time.Hour, coldStart: 200 * ms, storeDelay: store, mailDelay: ms,
 	}, options())
 	w.startKeeper(0, w.newHost("keeper1"))
 	w.useCatalog()
@@ -33,7 +45,7 @@ func restartEverything(t *testing.T, seed uint64, shardsAfter time.Duration) (to
 
 	old, before := w.keepers[0], w.started
 	old.kill()
-	restartAll(w)
+	restart(w)
 	w.runFor(2*time.Second, func() bool { return w.keepers[0] != old })
 	began := w.now
 	for _, s := range w.shards {
@@ -63,5 +75,17 @@ func TestARestartOfEverythingTakesOneRoundOfStarts(t *testing.T) {
 		if slices.Sort(times); times[len(times)/2] > c.median {
 			t.Errorf("with the shards %v late, restarts took %v", c.shardsAfter, times)
 		}
+	}
+}
+
+// Bug BJ1. Where each store call is slow, the catalog's own rejoin and election came before those of the routes.
+func TestRoutesOnWholeDisksRestartBesideTheCatalog(t *testing.T) {
+	var times []time.Duration
+	for seed := range uint64(9) {
+		took, _ := restartBy(t, seed, 0, delay.Latency{P50: 120 * ms, P99: 250 * ms}, crashEverything)
+		times = append(times, took.Round(ms))
+	}
+	if slices.Sort(times); times[len(times)/2] > 2800*ms {
+		t.Errorf("restarts took %v", times)
 	}
 }
