@@ -101,13 +101,13 @@ func (n *Node) load(again bool) {
 		n.read(again)
 		return
 	}
-	n.cfg.Shared.reloads.join(n, func() { n.read(again) })
+	n.cfg.Shared.reloads.join(n, reloadsAtOnce, func() { n.read(again) })
 }
 
 func (n *Node) read(again bool) {
 	a := n.access
 	wal.Load(a, a.Self, func(r wal.Record, err error) {
-		n.cfg.Shared.reloads.leave(n)
+		n.cfg.Shared.reloads.leave(n, reloadsAtOnce)
 		//guard:claim-before-read insert $2
 		switch damaged := errors.Is(err, codec.ErrDamaged); {
 		case errors.Is(err, codec.ErrVersion):
@@ -235,7 +235,7 @@ func (n *Node) resume() {
 	n.peerArrived = rejoin.Start(rejoin.Config{
 		Record: n.recordAccess, Log: n.log, Shelf: n.tables, Registry: n.cfg.Registry, NotBefore: n.rejoinAt,
 		Trouble: n.setTrouble, Reached: n.reached, Done: n.join, Moved: n.learn, Inherited: n.inherited, Remember: n.remember,
-		Abandon: n.abandonForRoom,
+		Abandon: n.abandonForRoom, AwaitTurn: n.awaitRaise,
 		AdvanceTerm: func(to group.Node, term uint64) {
 			if to == n.cfg.Self {
 				n.advanceTerm(term)
@@ -282,6 +282,10 @@ func (n logOwner) Stored() {
 		if head.Root != m.storedRoot {
 			m.storedRoot = head.Root
 			n.tables.Stored(head.Root)
+		}
+		if head.Term != m.storedTerm {
+			m.storedTerm = head.Term
+			m.election.termStored()
 		}
 		m.replica.Stored()
 	case n.phase == abandoning && version == n.log.Version():
@@ -343,6 +347,7 @@ func (n *Node) leave() {
 	}
 	if n.phase >= rejoining {
 		n.recordAccess.Loop.Close()
+		n.leaveRaises()
 	}
 	n.member, n.recordAccess, n.tables = nil, nil, nil
 	n.cfg.Changed()
@@ -355,7 +360,7 @@ func (n *Node) drop() {
 		n.had = n.log.Mark(n.had)
 	}
 	n.life.Close()
-	n.cfg.Shared.reloads.leave(n)
+	n.cfg.Shared.reloads.leave(n, reloadsAtOnce)
 	n.tenure, n.access, n.log, n.wakingUntil = nil, nil, nil, 0
 }
 

@@ -49,6 +49,7 @@ type election struct {
 	alone      bool          // since then, all the other workers have been dead at once
 
 	backed  backing
+	quiet   time.Duration            // until when a rival that has this node's pre-vote is left alone
 	stood   time.Duration            // when this node last asked for pre-votes
 	gaveWay bool                     // to a better rival, since then
 	granted [group.MaxNodes + 1]bool // who has had its pre-vote, since anything changed
@@ -64,6 +65,8 @@ type backing struct {
 	candidate    group.Node
 	since, until time.Duration // until is 0 for a pre-vote, which holds back nobody but this node
 	calls        int
+	votesDue     time.Duration // see termStored
+	extended     bool          // see startCampaign
 }
 
 func (e *election) start(m *member) {
@@ -98,6 +101,9 @@ func (e *election) campaignDelay() (wait time.Duration) {
 	size, ordinal := m.cfg.Group.Size(), m.cfg.Group.Ordinal()
 	if e.standsLast || m.cfg.Crew.Slow(m.cfg.Self) {
 		return time.Duration(size)*(stagger+m.cfg.Crew.Delay()/2) + health.Retry
+	}
+	if e.shardInDoubt() {
+		wait = time.Duration(size) * (stagger + m.cfg.Crew.Delay()/2)
 	}
 	n := cmp.Or(e.former, group.Node(1+ordinal%size))
 	if e.leaderGone {
@@ -269,30 +275,73 @@ func (e *election) storeWait() time.Duration {
 	if b.candidate == m.cfg.Self {
 		latency = max(latency, m.quorumLatency(e.stood))
 	}
-	return b.since + time.Duration(b.calls)*latency - m.now()
+	return max(b.since+time.Duration(b.calls)*latency, b.votesDue) - m.now()
 }
 
-// mailWait returns how much longer the answers to this node's last campaign may be in the mail.
+// termStored leaves the other votes twice as long as this node's has taken. In a large cluster that
+// is far longer than a usual call, and a campaign that began before they came would throw them away.
+func (e *election) termStored() {
+	if m, b := e.m, &e.backed; b.until != 0 && m.storedTerm == m.replica.Term {
+		b.votesDue = m.now() + min(2*(m.now()-b.since), health.Stall)
+	}
+}
+
+// announce tells the others that this node is a candidate, for as long as it is storing its own vote and its shard
+// answers other calls. It may not ask for their votes until then, and a rival that stood meanwhile would split them.
+// It first waits, since a vote that is quicker than the mail is not worth the letters.
+func (e *election) announce(term uint64, wait time.Duration) {
+	m := e.m
+	m.job.Loop.After(wait, func() {
+		if m.replica.Role != replica.Candidate || m.replica.Term != term || m.log.StoredTerm() >= term || m.stalled() {
+			return
+		}
+		for _, n := range m.cfg.Group.Nodes() {
+			if n != m.cfg.Self && !m.peers[n].gone && !e.shardInDoubt() {
+				m.send(n, mail.Peer{Signal: mail.SignalStanding, Term: term})
+			}
+		}
+		e.announce(term, (electionWait+m.cfg.Crew.Delay())/2)
+	})
+}
+
+// heardStanding backs a candidate before it asks, unless another is backed.
+func (e *election) heardStanding(candidate group.Node, term uint64) {
+	if m := e.m; e.leaderless() && term > m.replica.Term && (!e.backing() || e.backed.candidate == candidate) {
+		e.gaveWay = true
+		e.back(candidate, m.now()+electionWait+m.cfg.Crew.Delay(), preVoteCalls)
+	}
+}
+
+// shardInDoubt reports whether the node's shard has answered none of its worker's writes for unusually long.
+func (e *election) shardInDoubt() bool {
+	shard := e.m.cfg.Shard
+	return health.Slower(shard.Owed(e.m.now()), shard.Typical(), health.Doubt)
+}
+
+// mailWait returns how much longer the answers to this node's last campaign, or a rival's word that it stands, may be in the mail.
 func (e *election) mailWait() time.Duration {
 	if e.tries == 0 {
-		return 0
+		return e.quiet - e.m.now()
 	}
-	return e.stood + e.m.cfg.Crew.Allowance() - e.m.now()
+	return max(e.quiet, e.stood+e.m.cfg.Crew.Allowance()) - e.m.now()
 }
 
 func (e *election) back(candidate group.Node, until time.Duration, calls int) {
-	e.backed = backing{candidate, e.m.now(), until, calls}
+	e.backed = backing{candidate: candidate, since: e.m.now(), until: until, calls: calls}
 	e.campaign.Reset(e.m.job.Loop.Jitter(e.timeout(electionWait)))
 }
 
 // grant notes that a candidate has been given this node's pre-vote, and backs it once.
 // One that keeps asking has no majority, perhaps because it hears nobody. Standing
-// back for it each time would keep out the nodes that could win.
+// back for it each time would keep out the nodes that could win. So it is then left only the time
+// to announce itself, as is one that gives way to this node.
 func (e *election) grant(candidate group.Node) {
-	if !e.granted[candidate] {
-		e.granted[candidate] = true
+	m := e.m
+	e.quiet = m.now() + stagger + m.cfg.Crew.Delay()
+	if !e.granted[candidate] && (e.gaveWay || m.replica.Role != replica.PreCandidate) {
 		e.back(candidate, 0, preVoteCalls)
 	}
+	e.granted[candidate] = true
 }
 
 // vote backs the candidate that has this node's vote. One that had it in the last term
@@ -319,6 +368,17 @@ func (e *election) startCampaign() {
 	}
 	if wait := max(e.storeWait(), e.mailWait()); wait > 0 {
 		e.campaign.Reset(m.job.Loop.Jitter(min(wait, health.Doubt)))
+		return
+	}
+	// Votes that are only late, or whose request was lost, would be thrown away by a new term.
+	if b := &e.backed; b.candidate == m.cfg.Self && !b.extended && m.replica.AwaitsVotes() {
+		b.extended, b.until = true, m.now()+electionWait
+		for _, n := range m.cfg.Group.Nodes() {
+			if n != m.cfg.Self {
+				m.replica.Canvass(n)
+			}
+		}
+		e.campaign.Reset(electionWait)
 		return
 	}
 	// Each campaign that fails doubles the wait. If the mail or the cores are what it lacked,
@@ -350,8 +410,13 @@ func (e *election) changed(was replica.Status) {
 		e.heardLeader()
 	case is.Term > was.Term && vote != 0:
 		e.vote(vote)
+		if was.Role == replica.PreCandidate && is.Role == replica.Candidate {
+			e.announce(is.Term, max(stagger, m.cfg.Crew.Delay())/2)
+		} else if is.Role == replica.Candidate {
+			e.announce(is.Term, electionWait/2) // a transferee has no rivals, and need only tell its leader if it takes long
+		}
 	case is.Term > was.Term:
-		e.backed = backing{}
+		e.backed, e.quiet = backing{}, 0
 		e.campaign.Reset(e.campaignDelay())
 	default:
 		e.campaign.Within(m.job.Loop.Jitter(health.Stall))
@@ -390,10 +455,13 @@ func (e *election) admit(p *mail.Peer) bool {
 		return e.backed.candidate == from
 	}
 	// Two that stand together would split the vote. But each hears the other before it has its own pre-votes, however slow
-	// the mail is. So the better log goes on, or else the lower number. As in grant, the other gives way only once.
+	// the mail is. So the better log goes on, or else the lower number. As in grant, the other soon stands again.
 	ours, theirs := m.log.Head(), wal.Head{Last: msg.Index, LastTerm: msg.LogTerm}
 	if !ours.IsUpToDate(theirs) || from < m.cfg.Self && theirs.IsUpToDate(ours) {
-		e.gaveWay = e.gaveWay || !e.granted[from]
+		if m.replica.Role == replica.PreCandidate && !e.gaveWay && e.granted[from] && m.now() < e.stood+e.timeout(health.Retry) {
+			e.campaign.Within(stagger + m.cfg.Crew.Delay())
+		}
+		e.gaveWay = true
 	}
 	return true
 }

@@ -156,8 +156,10 @@ func (h *handover) best(candidates []group.Node) group.Node {
 }
 
 // transfereeLatency returns the latency of the transferee's shard, as long as it is worth waiting for.
+// One that stands keeps saying so, unless its shard has fallen silent. The group serves nobody meanwhile.
 func (h *handover) transfereeLatency() time.Duration {
-	if p := &h.leader.node.peers[h.transferee]; !p.gone && !p.stalled {
+	l := h.leader
+	if p := &l.node.peers[h.transferee]; !p.gone && !p.stalled && (!h.transferred || p.heardSince(l.now()-electionWait-l.node.cfg.Crew.Delay())) {
 		return p.latency
 	}
 	return 0

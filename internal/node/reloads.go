@@ -2,34 +2,32 @@ package node
 
 import "slices"
 
-// reloadsAtOnce is how many of a worker's nodes may be reading their logs for a second time.
+// reloadsAtOnce is how many of a worker's nodes may be reading their logs for a second time, after a shard has restarted. All at once, most reads
+// would time out in the shard's queue and be made again, and it would do nothing else. See journal/bugs/a400-a-backlog-fills-the-link.md.
 const reloadsAtOnce = 96
 
-// reloads has a worker's nodes take turns to read their logs after a shard has restarted. All at once, most reads would
-// time out in the shard's queue and be made again, and it would do nothing else. See journal/bugs/a400-a-backlog-fills-the-link.md.
-type reloads struct {
-	line []reload // the first are reading
+// A line has a worker's nodes take turns.
+type line []place // the first are having theirs
+
+type place struct {
+	node  *Node
+	begin func()
 }
 
-type reload struct {
-	node *Node
-	read func()
-}
-
-// join calls read in the node's turn, which lasts until it leaves.
-func (r *reloads) join(n *Node, read func()) {
-	if r.line = append(r.line, reload{n, read}); len(r.line) <= reloadsAtOnce {
-		read()
+// join calls begin in the node's turn, which lasts until it leaves.
+func (l *line) join(n *Node, atOnce int, begin func()) {
+	if *l = append(*l, place{n, begin}); len(*l) <= atOnce {
+		begin()
 	}
 }
 
 // leave takes a node out of the line, if it is there.
-func (r *reloads) leave(n *Node) {
-	i := slices.IndexFunc(r.line, func(each reload) bool { return each.node == n })
+func (l *line) leave(n *Node, atOnce int) {
+	i := slices.IndexFunc(*l, func(each place) bool { return each.node == n })
 	if i < 0 {
 		return
 	}
-	if r.line = slices.Delete(r.line, i, i+1); i < reloadsAtOnce && len(r.line) >= reloadsAtOnce {
-		r.line[reloadsAtOnce-1].read()
+	if *l = slices.Delete(*l, i, i+1); i < atOnce && len(*l) >= atOnce {
+		(*l)[atOnce-1].begin()
 	}
 }

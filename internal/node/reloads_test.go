@@ -7,10 +7,10 @@ import (
 
 // Nodes leave in any order, and some before their turn.
 func TestReloadsTakeTurnsAndLeaveNoPlaceIdle(t *testing.T) {
-	var line reloads
+	var line line
 	nodes, reading, gone := make([]Node, 3*reloadsAtOnce), map[int]bool{}, map[int]bool{}
 	for i := range nodes {
-		line.join(&nodes[i], func() {
+		line.join(&nodes[i], reloadsAtOnce, func() {
 			if reading[i] || gone[i] {
 				t.Fatalf("node %d reads twice, or after it has left", i)
 			}
@@ -23,7 +23,7 @@ func TestReloadsTakeTurnsAndLeaveNoPlaceIdle(t *testing.T) {
 		}
 		delete(reading, i)
 		gone[i] = true
-		line.leave(&nodes[i])
-		line.leave(&nodes[i])
+		line.leave(&nodes[i], reloadsAtOnce)
+		line.leave(&nodes[i], reloadsAtOnce)
 	}
 }

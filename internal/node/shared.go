@@ -11,7 +11,8 @@ import (
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
 	callers  callers
-	reloads  reloads
+	reloads  line
+	raises   line
 	entry    []byte    // the data of the entry that is being proposed, which its log copies
 	outgoing mail.Raft // the message that is being sent
 	state    rsm.Shared

@@ -253,7 +253,7 @@ func (l *leader) onSlowShard() bool {
 
 // struggling reports whether another node might do better. A wrong guess costs only a cold cache.
 func (l *leader) struggling() bool {
-	return l.watchdog.owed() >= health.Call || l.node.cfg.Shard.Typical() > slowShard
+	return health.Slower(l.watchdog.owed(), l.node.StoreLatency(), health.Call) || l.node.cfg.Shard.Average() > health.Retry || l.onSlowShard()
 }
 
 // shortHanded reports whether one of the group's nodes is of little use just now. A commit then

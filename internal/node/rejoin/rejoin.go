@@ -77,6 +77,8 @@ type Config struct {
 	Registry Registry
 	// NotBefore is when the term may be raised, unless the group cannot do without this record.
 	NotBefore time.Duration
+	// AwaitTurn is asked before a term is raised in a group that can do without this record. It calls raise at any time, or at once.
+	AwaitTurn func(term uint64, raise func())
 	// AdvanceTerm asks a node, which may be this one, to store at least a term.
 	AdvanceTerm func(n group.Node, term uint64)
 	// Damaged tells a node that its record does not read back.
@@ -185,13 +187,21 @@ func (r *rejoin) raiseTerm(vs views) {
 		root = state.Root{} // as a rule its own will do
 	}
 	r.Shelf.Hurry(!r.trustedMajority(vs))
-	r.copy(best, root, r.begin, func() {
+	raise := func() {
 		//guard:rejoin-raises-term term+1 => term
 		r.first, r.target = vs, term+1
 		for _, n := range r.Record.Group.Nodes() {
 			r.askForTerm(n)
 		}
 		r.witness()
+	}
+	r.copy(best, root, r.begin, func() {
+		if !r.trustedMajority(vs) {
+			raise()
+			return
+		}
+		// Step 1's terms stay good however long this takes, so any election meanwhile does for step 2.
+		r.AwaitTurn(term+1, raise)
 	})
 }
 
@@ -353,7 +363,11 @@ func (r *rejoin) gather(done func(views)) {
 		read(n)
 	}
 	r.seekWarrants(job, &vs, check)
-	r.seekStreaks(job, &vs, health.Retry, check)
+	patience := health.Retry
+	if r.target != 0 && r.trustedMajority(r.first) {
+		patience = health.Stall // the same will show the term. A set of suspects would have the rejoin start again, and end another
+	}
+	r.seekStreaks(job, &vs, patience, check)
 }
 
 // usable reports whether a read can be a witness, and asks for the cure if not. It empties

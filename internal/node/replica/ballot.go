@@ -35,6 +35,11 @@ func (r *Replica) Canvass(n group.Node) bool {
 	return true
 }
 
+// AwaitsVotes reports whether this node is a candidate that has no majority yet, and has been refused by nobody.
+func (r *Replica) AwaitsVotes() bool {
+	return r.Role == Candidate && r.polled.no == 0 && (r.ballot.term != r.Term || !r.carries(r.ballot))
+}
+
 func (r *Replica) count(vote *mail.Raft, epoch wal.Epoch) {
 	if !r.standing(vote.Term) {
 		return

@@ -19,7 +19,7 @@ type Peer struct {
 	Incarnation store.Incarnation
 	Signal      Signal
 	Raft        *Raft         // with SignalRaft
-	Term        uint64        // with SignalAdvanceTerm, SignalResigned, SignalBehind and those of a proof
+	Term        uint64        // with SignalAdvanceTerm, SignalResigned, SignalStanding, SignalBehind and those of a proof
 	Read        uint64        // with those: it names the reads that the proof is for
 	Sum         uint32        // with SignalRaft: of the entry that it names, or 0
 	Reach       uint64        // with SignalProved: the sender's last entry, if that is of Term
@@ -72,6 +72,7 @@ const (
 	SignalTime               // Wall says
 	SignalPlacement          // yours is not this one
 	SignalNoRoom             // from the leader of Term: a majority has no room for its last entries
+	SignalStanding           // the sender has the pre-votes for Term, and is storing its own vote
 )
 
 func (s Signal) carriesPlacement() bool { return s == SignalAdvanceTerm || s == SignalPlacement }

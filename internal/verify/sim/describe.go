@@ -96,7 +96,7 @@ func describeMessage(message mail.Message) string {
 			}
 			return s
 		}
-		return fmt.Sprintf("r%v %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned", "behind", "prove", "proved", "ask time", "time", "placement", "no room"), m.Term)
+		return fmt.Sprintf("r%v %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned", "behind", "prove", "proved", "ask time", "time", "placement", "no room", "standing"), m.Term)
 	case *mail.Request:
 		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "find leader", "upgrade", "accept divergence", "follow", "tail", "remind"), m.Serial, m.Scope, m.ID)
 	case *mail.Reply:

@@ -38,6 +38,7 @@ type plan struct {
 
 	lifetime, coldStart time.Duration
 	storeDelay          delay.Latency
+	canvass             time.Duration // how much longer claims and critical calls take, as in a large cluster
 	mailDelay           time.Duration
 	bandwidth           float64       // bytes a second between each worker and the store; 0 is no cap
 	smallFirst          bool          // see network

@@ -292,6 +292,9 @@ func (w *world) dial(c *call) {
 	delay += wait
 	there := w.upto(delay)
 	back := delay - there
+	if c.bid != nil || c.batch.Critical || c.query != nil && c.query.Critical {
+		back += w.plan.canvass
+	}
 	patience := store.Timeout
 	if len(c.shard.pool) > 0 {
 		patience += store.Grace // its callers know it as slow. Other shards get the least that the contract allows
