@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -19,6 +20,9 @@ import (
 // its buckets too, so none is ever left without. If the parts are dead, nobody reaches them, and
 // no launch is made twice.
 //
+// Keepers find at different moments that a part is back. So one that has only just come back counts only for a keeper
+// with a group that is down. Each cover has keepers forget what they knew of some crews, and launch the same workers twice.
+//
 // A keeper that was asked, and does not reach the part either, lists it too, so that it is
 // not left with those buckets. That asks nobody, or the questions would never end.
 type cover struct {
@@ -28,13 +32,14 @@ type cover struct {
 	shards    map[int]time.Duration
 	launchers time.Duration
 	asking    bool // for its own crews' sake
+	urgent    bool // see mail.Alive
 }
 
 // checkNeeds finds what the keeper's crews are waiting for. It is called at each tick.
 func (k *Keeper) checkNeeds() {
 	c, now := &k.cover, k.loop.Now()
 	maps.DeleteFunc(c.keepers, func(_ string, until time.Duration) bool { return now >= until })
-	c.asking = false
+	c.asking, c.urgent = false, false
 	silent := 0
 	for _, s := range k.fleet.byName {
 		if s.failing || k.overdue(s) {
@@ -76,12 +81,16 @@ func (k *Keeper) checkGroupNeeds(g *crewGroup) {
 			k.shards.Shard(shard).Probe()
 		}
 	}
-	switch {
-	case !ailing:
-		g.ailingSince = 0
-	case g.ailingSince == 0:
-		g.ailingSince = now
+	g.ailingSince, g.downSince = since(ailing, g.ailingSince, now), since(down, g.downSince, now)
+	c.urgent = c.urgent || down && now-g.downSince >= health.Stall
+}
+
+// since returns since when something has been so, or 0 if it is not. It is given its last answer.
+func since(is bool, was, now time.Duration) time.Duration {
+	if !is {
+		return 0
 	}
+	return cmp.Or(was, now)
 }
 
 // doubts reports whether a shard has stopped answering the worker.
@@ -115,6 +124,7 @@ func (k *Keeper) alive() *mail.Alive {
 		}
 	}
 	a.Asking = c.asking && len(a.Shards)+len(a.Launchers) > 0
+	a.Urgent = a.Asking && c.urgent
 	if a.Unheard = k.unheardSlots(); a.Unheard != nil {
 		a.RollCall = k.rollNumber()
 	}
@@ -142,7 +152,7 @@ func (k *Keeper) heardNeeds(a *mail.Alive) {
 		}
 		// A shard that has only just come back will soon answer the other keeper too.
 		p := k.shards.Shard(l.Shard)
-		reaches = reaches || p.WellFor() >= health.Doubt && l.Silent >= p.Stall()
+		reaches = reaches || p.WellFor() >= health.Doubt && l.Silent >= p.Stall() && (a.Urgent || p.WellFor() >= min(l.Silent-health.Stall, reconnectTime))
 	}
 	if a.Asking && len(a.Launchers) > 0 {
 		k.shards.ProbeAll() // this one may soon have to move its workers, as for a keeper that is deaf
@@ -157,7 +167,7 @@ func (k *Keeper) heardNeeds(a *mail.Alive) {
 			k.listWorkers(s)
 		}
 		// It has ignored the other keeper for at least that long, so an older answer may be from before it hung for both.
-		reaches = reaches || !k.unreached(s) && now < s.answeredAt+health.Doubt
+		reaches = reaches || !k.unreached(s) && now < s.answeredAt+health.Doubt && (a.Urgent || now >= s.failedAt+reconnectTime)
 	}
 	if !reaches {
 		return

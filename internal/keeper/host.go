@@ -26,6 +26,9 @@ type hostState struct {
 	burstUntil time.Duration
 
 	lost deadLink // the last
+
+	lostWithZone time.Duration // when it last was, or 0 if it has been forgiven since
+	back         time.Duration // when that was
 }
 
 // rememberLinkFor is about how long linkDead takes to fade.

@@ -66,6 +66,7 @@ func (k *Keeper) tick() {
 	if k.active() {
 		k.forgetEmptyCrews()
 		k.checkNeeds()
+		k.checkZones()
 		k.checkRoom()
 		maps.DeleteFunc(m.keepers, func(name string, heard time.Duration) bool {
 			return name != k.opt.Name && k.loop.Now()-max(heard, m.since) > aliveFor

@@ -16,6 +16,9 @@ import (
 // So the keeper reads the shard too. It moves the worker to another host only if
 // its own reads were answered all through the time in which the worker's were not.
 
+// reconnectTime is how long a process may take to find that a shard or a launcher is back.
+const reconnectTime = 2 * store.Timeout
+
 // checkLinks follows each report.
 func (k *Keeper) checkLinks(w *worker) {
 	known := len(w.cutOff) > 0
@@ -127,8 +130,6 @@ func (w *worker) leads() bool {
 // untilLinkIsBlamed returns how much longer a shard must stay well before a link to it that has
 // just been reported counts as dead. It returns never if the link may yet be alive, or the shard is not well.
 func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
-	// reconnectTime is how long a worker may take to find that a shard is back.
-	const reconnectTime = 2 * store.Timeout
 	p := k.shards.Shard(l.Shard)
 	// Until a call has timed out, the worker's connection may only be recovering from a blink.
 	untilDead := max(store.Timeout, p.Stall()) + k.allowance() - l.Silent
@@ -151,8 +152,11 @@ func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
 }
 
 // crowded reports whether a slot's worker is on one host with most of its crew, as when only one
-// launcher was up, and a host that is in good standing now has fewer. It then retires early.
+// launcher was up, and a host that is in good standing now has fewer. It then retires early, as does one that may go home.
 func (k *Keeper) crowded(s *slot) bool {
+	if k.mayGoHome(s) {
+		return true
+	}
 	at := s.holder.launcher
 	if at == nil || s.holder.Age < health.Absence {
 		return false

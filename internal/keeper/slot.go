@@ -17,6 +17,7 @@ type crewGroup struct {
 	group.Group
 	nodes       [group.MaxNodes]node
 	ailingSince time.Duration // 0 unless it is down, or has a node that is of no use
+	downSince   time.Duration // 0 unless it is down
 	suspected   bool          // a record was when it last had workers, and it has not been viable since
 	stoodIn     plan.Set      // see checkUnstaffed
 	stay                      // in a dynamic crew
