@@ -941,3 +941,5 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [CH1, CH2](ch1-another-path-hid-a-restore-that-had-moved.md) Another `--data` path hid a restore that had moved, and both sold (CH2 is open)
 - [CI1](ci1-a-stopped-test-cluster-lost-its-port.md) A test's cluster lost its port between a stop and a restart
 - [DA1](da1-a-shard-that-fell-behind-stayed-behind.md) A shard that had fallen behind stayed behind
+- [BJ2](bj2-a-zones-return-stopped-routes.md) A zone that left or returned stopped routes for seconds
+- [BJ4](bj4-slow-votes-spoiled-elections.md) Slow votes spoiled elections
