@@ -39,7 +39,8 @@ var clientCases = []clientCase{
 	{name: "a follower outlasts a quiet log", call: "follow", patience: 5 * time.Second, until: 2, want: "[1 2]", gateway: quietLog},
 	{name: "a page of the log comes slowly", call: "log", patience: 10 * time.Second, want: "[1]", gateway: slowly(`{"entries":[{"index":1}],"next":2}`)},
 	{name: "a list comes slowly", call: "bookings", patience: 10 * time.Second, want: "[1]", gateway: slowly(`{"bookings":[{"index":1}]}`)},
-	{name: "a gateway loses its power", call: "bookings", patience: 11 * time.Second, want: "[1]", gateway: firstToBeCalledVanishes},
+	{name: "a gateway loses its power", call: "bookings", patience: 11 * time.Second, want: "[1]", gateway: firstToBeCalledVanishes(false)},
+	{name: "its machine comes back without it", call: "bookings", patience: 11 * time.Second, want: "[1]", gateway: firstToBeCalledVanishes(true)},
 	{name: "a slow caller is given the newest map", call: "watch", until: manyMaps, want: "few", gateway: burstOfMaps},
 	{name: "a search has long names", call: "search", want: "[49 99 0 50]", gateway: narrowSearch},
 }
@@ -248,17 +249,22 @@ func slowly(body string) func() http.HandlerFunc {
 	}
 }
 
-func firstToBeCalledVanishes() http.HandlerFunc {
-	var gone atomic.Pointer[string]
-	return func(w http.ResponseWriter, r *http.Request) {
-		if !isPing(r) {
-			gone.CompareAndSwap(nil, &r.Host)
+func firstToBeCalledVanishes(resetsPings bool) func() http.HandlerFunc {
+	return func() http.HandlerFunc {
+		var gone atomic.Pointer[string]
+		return func(w http.ResponseWriter, r *http.Request) {
+			if !isPing(r) {
+				gone.CompareAndSwap(nil, &r.Host)
+			}
+			switch host := gone.Load(); {
+			case host == nil || *host != r.Host:
+				io.WriteString(w, `{"bookings":[{"index":1}]}`)
+			case resetsPings && isPing(r):
+				panic(http.ErrAbortHandler)
+			default:
+				<-r.Context().Done()
+			}
 		}
-		if host := gone.Load(); host != nil && *host == r.Host {
-			<-r.Context().Done()
-			return
-		}
-		io.WriteString(w, `{"bookings":[{"index":1}]}`)
 	}
 }
 

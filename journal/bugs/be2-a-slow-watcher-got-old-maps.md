@@ -4,7 +4,7 @@
 
 **Found by** model testers, on real processes.
 
-**Cause.** `watch` read only when its caller asked. The TypeScript client had no pings, so it too waited out a try's 12 s. The Go client leaves such a gateway after about a second. The generator's own wait was not traced.
+**Cause.** `watch` read only when its caller asked. The TypeScript client had no pings, so it too waited out a try's 12 s. The Go client leaves such a gateway after about a second. [The generator's own wait](bj5-a-machine-that-restarted-said-nothing.md) had another cause.
 
 **Fix.** A watch reads on by itself, and keeps the newest. A call that has had no answer for a second pings its gateway, and goes to the next if that is silent for a second while another answers.
 

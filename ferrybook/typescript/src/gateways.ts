@@ -38,9 +38,6 @@ interface Call {
   waitMs?: number;
 }
 
-/** A gateway that fails a ping may be stopping, and still finish its calls. */
-type Ping = "answered" | "failed" | "silent";
-
 const firstPauseMs = 20;
 const lastPauseMs = 1000;
 /** A gateway that owes an answer for so long is pinged, and has as long to answer that. */
@@ -57,7 +54,7 @@ export class Gateways {
   readonly #fetch?: typeof fetch;
   readonly onRetry: (reason: unknown) => void;
   #preferred: number;
-  readonly #pings = new Map<number, Promise<Ping>>();
+  readonly #pings = new Map<number, Promise<boolean>>();
 
   constructor(config: Config) {
     if (config.gateways.length === 0) throw new TypeError("no gateway is given");
@@ -178,7 +175,9 @@ export class Gateways {
     let owed = true;
     const look = async () => {
       const others = [...this.#urls.keys()].filter((other) => other !== gateway);
-      const vanished = (await this.#ping(gateway)) === "silent" && (await Promise.all(others.map((o) => this.#ping(o)))).includes("answered");
+      // One that refuses the ping may be stopping, and finish its calls. Or its machine has restarted, and will say nothing of those.
+      const grace = sleep(pingMs, attempt.signal);
+      const vanished = !(await this.#ping(gateway)) && (await grace.then(() => Promise.all(others.map((o) => this.#ping(o))))).includes(true);
       if (owed && vanished) attempt.close(new Error("the gateway has stopped answering, and another has not"));
       else if (owed) timer = setTimeout(look, pingMs);
     };
@@ -189,14 +188,12 @@ export class Gateways {
     };
   }
 
-  /** Asks for a path that does not exist, which a gateway refuses without asking any route. All who ask meanwhile share that. */
-  #ping(gateway: number): Promise<Ping> {
+  /** Asks for a path that does not exist, which a gateway refuses without asking any route. Tells whether it did. All who ask meanwhile share that. */
+  #ping(gateway: number): Promise<boolean> {
     let ping = this.#pings.get(gateway);
     if (!ping) {
-      const signal = AbortSignal.timeout(pingMs);
-      const failed = (error: unknown): Ping => (signal.aborted ? "silent" : passing(error) ? "failed" : "answered");
-      ping = this.#send(gateway, { method: "GET", path: "/v1/" }, signal)
-        .then((): Ping => "answered", failed)
+      ping = this.#send(gateway, { method: "GET", path: "/v1/" }, AbortSignal.timeout(pingMs))
+        .then(() => true, (error) => !passing(error))
         .finally(() => this.#pings.delete(gateway));
       this.#pings.set(gateway, ping);
     }

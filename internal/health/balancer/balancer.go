@@ -47,6 +47,7 @@ type server struct {
 	watched bool
 	present context.Context
 	abandon context.CancelCauseFunc
+	since   time.Duration // of present
 }
 
 // New returns a balancer of n servers. It pings them only while it is in use, and only if n > 1.
@@ -54,13 +55,16 @@ func New(n int, ping Ping) *Balancer {
 	b := &Balancer{ping: ping, start: time.Now(), judge: judge{servers: make([]record, n)}, servers: make([]server, n)}
 	b.open, b.close = context.WithCancel(context.Background())
 	for i := range b.servers {
-		b.servers[i].renew()
+		b.servers[i].renew(0)
 	}
 	b.review(0)
 	return b
 }
 
-func (s *server) renew() { s.present, s.abandon = context.WithCancelCause(context.Background()) }
+func (s *server) renew(now time.Duration) {
+	s.present, s.abandon = context.WithCancelCause(context.Background())
+	s.since = now
+}
 
 // Close ends the pings for good.
 func (b *Balancer) Close() { b.close() }
@@ -168,17 +172,17 @@ func (b *Balancer) measure(server int) {
 	ctx, cancel := context.WithTimeout(b.open, health.Stall)
 	defer cancel()
 	err := b.ping(ctx, server)
-	took := b.now() - asked
+	now := b.now()
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err == nil {
-		b.judge.answered(server, took)
+		b.judge.answered(server, now-asked)
 	}
-	b.review(b.now())
-	// A server that refuses the ping may be shutting down, and still finish its calls.
-	if err != nil && took >= health.Stall && b.Avoids(server) {
-		b.servers[server].abandon(ErrVanished)
-		b.servers[server].renew()
+	b.review(now)
+	// A server that refuses pings may be stopping, and finish its calls. Or its machine has restarted, and will say nothing of those.
+	if s := &b.servers[server]; min(b.judge.servers[server].Owed(now), now-s.since) >= health.Stall && b.Avoids(server) {
+		s.abandon(ErrVanished)
+		s.renew(now)
 	}
 }
