@@ -137,11 +137,17 @@ func (g *Gateway) newConn(accepted net.Conn, ticket *listener.Ticket) *conn {
 
 // greet needs no deadline, because an unauthenticated connection's ticket has one.
 func (c *conn) greet() error {
+	if _, secure := c.Conn.(*tls.Conn); secure && !(c.speaks() && c.ticket.AwaitHandshake() && c.speaks()) {
+		return net.ErrClosed
+	}
 	buffer := make([]byte, plainBuffer)
 	n, err := io.ReadAtLeast(c.Conn, buffer, len(http2Greeting))
 	c.ahead = buffer[:n]
 	return err
 }
+
+// speaks waits for the client's first bytes, and reports whether it is still there.
+func (c *conn) speaks() bool { return c.socket == nil || c.socket.Speaks() }
 
 // authorize is Gateway.admit, and trusts a connection that has shown a token.
 func (c *conn) authorize(authorization string) *auth.Grant {

@@ -25,6 +25,11 @@ type Pool struct {
 	strangers Queue[*Ticket]
 	expelled  uint64 // of them
 
+	hellos      Queue[*Ticket] // those of them whose handshakes wait
+	hellosSince time.Time      // when there last were none
+	inRounds    bool
+	accepted    atomic.Uint64
+
 	trusted                     *evictor
 	strangerBytes, trustedBytes *evictor
 	turns                       <-chan time.Time // of those that are throttled
@@ -47,6 +52,9 @@ func NewPool(limits Limits) *Pool {
 // Accept returns l's next connection, admitted. It fails only once l is closed.
 func (p *Pool) Accept(l net.Listener) (net.Conn, *Ticket, error) {
 	const pause = 20 * time.Millisecond
+	if p.accepted.Add(1)%acceptsPerRound == 0 {
+		makeWay()
+	}
 	for {
 		c, err := l.Accept()
 		switch {
@@ -65,9 +73,12 @@ func (p *Pool) Accept(l net.Listener) (net.Conn, *Ticket, error) {
 // port is full. It may wait a moment, and is called from the goroutine that
 // accepts. The caller must see that the ticket's Leave is called.
 func (p *Pool) Admit(c net.Conn) *Ticket {
+	for p.fullOfABurst() {
+		time.Sleep(time.Millisecond)
+	}
 	time.Sleep(p.untilRoom())
 
-	t := &Ticket{pool: p, socket: c, arrived: time.Now(), gone: make(chan struct{})}
+	t := &Ticket{pool: p, socket: c, source: sourceOf(c), arrived: time.Now(), gone: make(chan struct{})}
 	if secure, ok := c.(*tls.Conn); ok {
 		t.socket = secure.NetConn() // a polite goodbye could block
 	}
@@ -83,12 +94,19 @@ func (p *Pool) Admit(c net.Conn) *Ticket {
 		p.strangers.Remove(surplus)
 		p.expelled++
 	}
-	p.strangers.Push(t, sourceOf(c))
+	p.strangers.Push(t, t.source)
 	p.mu.Unlock()
 	if surplus != nil {
 		surplus.Close()
 	}
 	return t
+}
+
+// fullOfABurst reports whether a newcomer would put out a stranger that only waits for its handshake, and will soon have it.
+func (p *Pool) fullOfABurst() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.strangers.Len() >= p.limits.Strangers && p.burstLeft() > 0
 }
 
 // untilRoom returns how long it is until a stranger could be put out, having had
@@ -132,8 +150,10 @@ func (p *Pool) Close() {
 type Ticket struct {
 	pool     *Pool
 	socket   io.Closer
+	source   netip.Addr
 	arrived  time.Time
-	deadline *time.Timer // for it to be trusted
+	turn     chan struct{} // closed when its handshake may go on
+	deadline *time.Timer   // for it to be trusted
 	trusted  atomic.Bool
 	reads    atomic.Int64 // before it was trusted
 
@@ -218,4 +238,5 @@ func (t *Ticket) ceaseToBeStranger() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.strangers.Remove(t)
+	p.hellos.Remove(t)
 }

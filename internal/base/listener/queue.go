@@ -1,9 +1,11 @@
 package listener
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
 	"net/netip"
+	"slices"
 )
 
 // A Queue holds strangers in the order in which to hang up on them: the oldest
@@ -30,6 +32,7 @@ type arrival[T any] struct {
 }
 
 func (s *source[T]) oldest() arrival[T] { return s.arrivals.Front().Value.(arrival[T]) }
+func (s *source[T]) newest() arrival[T] { return s.arrivals.Back().Value.(arrival[T]) }
 
 // Len returns the number of strangers.
 func (q *Queue[T]) Len() int { return len(q.places) }
@@ -39,6 +42,17 @@ func (q *Queue[T]) First() T { return q.order[0].oldest().stranger }
 
 // Most returns how many the source of First has. There must be one.
 func (q *Queue[T]) Most() int { return q.order[0].arrivals.Len() }
+
+// OfFewest returns the oldest stranger of the sources that have the fewest, or else their newest. There must be one.
+func (q *Queue[T]) OfFewest(newest bool) T {
+	end, direction := (*source[T]).oldest, 1
+	if newest {
+		end, direction = (*source[T]).newest, -1
+	}
+	return end(slices.MinFunc(q.order, func(a, b *source[T]) int {
+		return cmp.Or(a.arrivals.Len()-b.arrivals.Len(), direction*cmp.Compare(end(a).serial, end(b).serial))
+	})).stranger
+}
 
 // Push adds a stranger that is newer than all the others.
 func (q *Queue[T]) Push(stranger T, from netip.Addr) {
@@ -63,21 +77,22 @@ func (q *Queue[T]) Push(stranger T, from netip.Addr) {
 	}
 }
 
-// Remove takes a stranger out, if it is in.
-func (q *Queue[T]) Remove(stranger T) {
+// Remove takes a stranger out, and reports whether it was in.
+func (q *Queue[T]) Remove(stranger T) bool {
 	e := q.places[stranger]
 	if e == nil {
-		return
+		return false
 	}
 	delete(q.places, stranger)
 	s := e.Value.(arrival[T]).source
 	if s.arrivals.Len() == 1 {
 		heap.Remove(&q.order, s.index)
 		delete(q.sources, s.addr)
-		return
+		return true
 	}
 	s.arrivals.Remove(e)
 	heap.Fix(&q.order, s.index)
+	return true
 }
 
 type sourceHeap[T any] []*source[T]

@@ -195,3 +195,24 @@ func TestTheKernelTakesLittleBeyondALimitOnWhatIsUnsent(t *testing.T) {
 		t.Errorf("the kernel has taken %d bytes for a peer that reads none", taken)
 	}
 }
+
+func TestASocketSpeaksUntilItsPeerHangsUp(t *testing.T) {
+	server, client := pair(t)
+	client.Write([]byte("a"))
+	if !server.Speaks() {
+		t.Error("it does not speak")
+	}
+	client.Close()
+	if got, err := io.ReadAll(server); string(got) != "a" || err != nil {
+		t.Errorf("it has %q, %v", got, err)
+	}
+	for server.Speaks() { // the read may have met the end before the poller did
+		runtime.Gosched()
+	}
+
+	silent, _ := pair(t)
+	go silent.Close()
+	if silent.Speaks() {
+		t.Error("one that was sent nothing speaks")
+	}
+}

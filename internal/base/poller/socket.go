@@ -20,6 +20,7 @@ type Socket struct {
 	fd      int // or -1
 	hasty   bool
 	ended   bool   // a short read no longer shows that there is nothing more: an end or an urgent byte may have cut it short
+	spoken  bool   // anything has come
 	writing bool   // a Write waits
 	reader  Reader // that waits
 	unsent  []byte // of hasty writes
@@ -45,6 +46,7 @@ func (s *Socket) take(e event) Reader {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.in.ready, s.out.ready, s.ended = s.in.ready || e.in, s.out.ready || e.out, s.ended || e.ended
+	s.spoken = s.spoken || e.in
 	return s.wake()
 }
 
@@ -115,6 +117,16 @@ func (s *Socket) OnReadable(r Reader) (waits bool) {
 		s.reader = r
 	}
 	return waits
+}
+
+// Speaks waits until the peer has sent anything, and reads none of it. It returns false if either end has hung up.
+func (s *Socket) Speaks() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for !s.spoken && s.fault(&s.in) == nil {
+		s.changed.Wait()
+	}
+	return !s.ended && s.fault(&s.in) == nil
 }
 
 func (s *Socket) Read(p []byte) (int, error) {
