@@ -7,7 +7,7 @@ import (
 )
 
 // A busy cluster's rounds overlap, and ask the same machines about the same shards. So each is another try for those before
-// it: its answers settle them too, and they need not repeat their questions to a machine that is only held up.
+// it: its answers settle them too, and they need not soon repeat their questions to a machine that may only be held up.
 
 // standings are some of a poll's, by their places.
 type standings uint64

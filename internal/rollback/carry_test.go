@@ -76,19 +76,59 @@ func TestALostDatagramCostsABusyClusterOnlyOneRound(t *testing.T) {
 	}
 }
 
-// Every open round used to ask it again, up to five times.
+// Every open round used to ask it again after 5 and 10 ms.
 func TestAMachineThatIsHeldUpIsAskedLittleMoreThanTheRest(t *testing.T) {
 	for _, roundTrip := range []time.Duration{2 * ms, 8 * ms} {
 		w := newLargeWorld(t, 42)
 		for _, m := range w.machines {
 			m.delay = roundTrip
 		}
-		w.bystander().pause = 2 * Prompt
+		w.bystander().pause = Prompt + 8*ms
 		w.staysBusy()
 		w.pass(time.Second)
 		w.traffic(time.Second)
 		if asked, rounds := w.bystander().asked, int(time.Second/census.after(43)); asked > 11*rounds/10 {
 			t.Errorf("at %v a round trip, it is asked %d times in %d rounds", roundTrip, asked, rounds)
+		}
+	}
+}
+
+// It may be back, with a link that loses datagrams, and alone know better.
+func TestAMachineThatHasBeenSilentIsAskedThriceInEachRound(t *testing.T) {
+	w := newLargeWorld(t, 42)
+	w.bystander().delay = time.Hour
+	w.staysBusy()
+	w.pass(time.Second)
+	w.traffic(time.Second)
+	if asked, rounds := w.bystander().asked, w.machines[len(w.machines)-2].asked; asked < 3*rounds-3 {
+		t.Errorf("it has %d tries in %d rounds", asked, rounds)
+	}
+}
+
+// That is how many it had when four rounds each repeated every question.
+func TestAMachineThatFallsSilentHasManyTriesInItsTime(t *testing.T) {
+	w := newLargeWorld(t, 42)
+	w.staysBusy()
+	w.pass(time.Second)
+	w.bystander().delay = time.Hour
+	if w.traffic(section.patience); w.bystander().asked < 24 {
+		t.Errorf("it has %d tries", w.bystander().asked)
+	}
+}
+
+// Bug QO1. Its pause outlasts all the rounds that may be under way, and it has paused again before the next.
+func TestOneStallCostsAMachineNoneOfItsTime(t *testing.T) {
+	for phase := time.Duration(0); phase < stutter; phase += 8 * ms {
+		w := newLargeWorld(t, 24)
+		for _, m := range w.machines {
+			m.delay = Prompt/2 + ms
+		}
+		w.staysBusy()
+		w.pass(8*stutter + 12*ms)
+		w.bystander().pause = stutter
+		w.pass(stutter + phase)
+		if w.bystander().knowsBetter(); w.clears(3 * Late) {
+			t.Error("an old disk serves from phase", phase)
 		}
 	}
 }

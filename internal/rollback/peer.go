@@ -17,9 +17,10 @@ type peer struct {
 	calls      int // that have got through since that datagram
 	served     int // those of them that were not refused
 
-	silent    bool // it has left a canvass or a census unanswered, or keeps being late for them
-	lates     int
-	unreached bool // it has left a canvass's call unanswered
+	silent              bool // it has left a canvass or a census unanswered, or keeps being late for them
+	lates               int
+	lateFrom, lateUntil time.Duration // when it was asked for the last of those answers, and gave it
+	unreached           bool          // it has left a canvass's call unanswered
 
 	reportedAt  time.Duration // when it last answered a petition, however late
 	stutteredAt time.Duration // when such an answer last said that it keeps pausing
@@ -64,6 +65,16 @@ func (o *peer) took(now, asked time.Duration, failed bool) {
 	} else if !failed {
 		o.owing = now
 	}
+}
+
+// answeredLate is told of such an answer to a census or a canvass. One stall holds up many, and counts once.
+func (o *peer) answeredLate(now, asked time.Duration) {
+	//guard:one-stall-counts-as-one-late-answer false
+	if o.lates > 0 && asked != o.lateFrom && asked < o.lateUntil {
+		return
+	}
+	o.lates, o.lateFrom, o.lateUntil = o.lates+1, asked, now
+	o.silent = o.silent || o.lates >= maxLates
 }
 
 // giveUp has the machine count as slow before its questions have ended.

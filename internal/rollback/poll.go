@@ -39,6 +39,7 @@ type slot struct {
 	answeredLater standings     // in a later poll
 	ended, called bool
 	heard         bool
+	late          bool // its answer was
 	answered      bool // a look, though it may not vouch for the shard's clock
 }
 
@@ -134,8 +135,9 @@ func (o *peer) heardBy(now, asked time.Duration, call bool) {
 func (p *poll) hear(now time.Duration, s *slot, a *Answer) {
 	if now-p.began < p.ifSlow || p.ifSlow == 0 {
 		s.silent, s.lates = false, 0
-	} else if s.lates++; s.lates >= maxLates {
-		s.silent = true
+	} else if !s.late {
+		s.late = true
+		s.answeredLate(now, p.began)
 	}
 	if p.over || len(a.Findings) != len(p.found) {
 		return
@@ -192,7 +194,7 @@ func (r *poller) begin(now time.Duration, q Question, to []*peer, pace pace) *po
 func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 	waited := now - p.began
 	// It asks again soon if another machine has answered, so that a loss is likelier than an overload.
-	repeats := p.carried != p.all() && (p.first != nil || waited >= Prompt)
+	repeats := p.first != nil || waited >= Prompt
 	for i := 0; i < len(p.to) && p.left > 0; i++ {
 		s := &p.to[i]
 		if s.ended {
@@ -203,17 +205,20 @@ func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 		if !s.called && (s.served > 0 && s.isUnheard(now) || tries) {
 			r.call(now, p, i)
 		}
-		// No answer is overdue before a round trip, but a machine that has little time needs its tries.
-		overdue := waited
-		if s.due == p.patience || p.earlier != nil {
-			overdue -= p.quickest
+		// No answer is overdue before a round trip, and later rounds take the place of the early tries, unless there is time for no others.
+		overdue := waited - p.quickest
+		//guard:machine-that-is-late-is-asked-by-every-round p.Duty != ToMeet => true
+		isCarried := p.carried == p.all() && (overdue < Prompt || p.Duty != ToMeet)
+		//guard:machine-with-little-time-keeps-all-its-tries false
+		if s.due < p.patience {
+			overdue, isCarried = waited, false
 		}
 		switch {
 		//guard:census-gives-each-machine-its-time true
 		case waited >= s.due:
 			p.refuse(s)
 		//guard:census-repeats-summons-that-may-be-lost false
-		case repeats && overdue >= s.again:
+		case repeats && !isCarried && overdue >= s.again:
 			s.again = 2 * overdue
 			r.send(now, p, i)
 		}

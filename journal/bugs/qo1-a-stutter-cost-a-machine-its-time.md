@@ -11,4 +11,6 @@ Two seconds after its last pause, one answer of 40 ms hid what it knew in all 16
 
 **Cost.** Beside such a machine a call waits out its pause, for up to 100 ms. `TestOneBadMachineCostsACallOnlyItsOwnWait` now allows that.
 
-**Test.** `rollback.TestAMachineThatStuttersKeepsItsTimeInACensus`.
+**What was left.** Rounds overlap, so one stall made three late answers in a row. On a slow or lossy network the next stall could begin before a prompt one came. [A stall now counts once](../decisions/steady-census.md#what-the-first-version-gave-away).
+
+**Tests.** `rollback.TestAMachineThatStuttersKeepsItsTimeInACensus` and `TestOneStallCostsAMachineNoneOfItsTime`.

@@ -61,7 +61,24 @@ They were added in this order. The figures are the median wait for the census on
 **Saves were most of the packets,** which nobody had counted.
 
 **Why a later answer may settle a round.** Its question left after the round's petitions came, and the machine was given its time from the round's beginning. It must be about the same shard and run, with the same mark or one that follows it.
-The shard is shown that later standing too, in case it came from its other life. A shard already let a later census clear earlier calls, so this grants nothing new. It keeps a lost datagram from costing a machine its time, and so makes repeats needless.
+The shard is shown that later standing too, in case it came from its other life. A shard already let a later census clear earlier calls, so this grants nothing new. It keeps a lost datagram from costing a machine its time.
+
+## What the first version gave away
+
+Every test passed, but it repeated no question that a later round carried. So a story was run 400 times on the old and the new code: a busy shard, and a bystander on a lossy path that alone knows better. These are the runs in which an old disk served, on 24 and 60 machines with round trips of 9 ms.
+
+| the bystander | before | the first version‡ | now |
+|---|---|---|---|
+| loses half of its questions | 0, 0 | 0, 0 | 0, 0 |
+| loses three in four | 2, 2 | 10, 16 | 1, 0 |
+| loses half, and had been silent, so it has 20 ms | 7, 12 | 43, 98 | 4, 20 |
+| loses half, and runs for 10 ms in every 80 | 218, 60 | 28, 23 | 0, 0 |
+
+‡ Its losses came in bursts of 0.2 ms, under which the old code had 0, 0; 6, 3; 11, 12; and 192, 28.
+
+- A machine that has only 20 ms now keeps every repeat. Any other is asked again by every round once it is 20 ms late. So only the repeats at 5 and 10 ms are saved, which were most of them.
+- **The last row was an old hole.** One stall held up three answers or more, and so left the machine 20 ms until a prompt one got through. A stall now counts once. The wrong guess was that its last answers are always prompt.
+  It costs a machine with a slow link three of its round trips to lose its time, for one.
 
 ## Faults
 
@@ -105,4 +122,3 @@ On 66 quiet machines. These are write p50 and p99 in ms, in the fault's first th
 | A glance may follow a whole look at once | Under 0.5 ms. With no looks at all, a call waits 1 ms less at most. |
 | Leave any chief that owes a look for 100 ms | It split the shards in an overload. Now only one that has never answered is passed over so. |
 | Wake the chief by its socket | Not built. It could gain 0.25 ms more, for a wake-up at each answer. |
-| A stall counts as one late answer | Not built. Its last answers are prompt, and give the machine its time back at once. |

@@ -5,6 +5,21 @@ const settlesOnly = "TestAnAnswerSettlesOnlyTheEarlierQuestionsThatItCovers/"
 // The guards of the answers that settle a census's earlier rounds.
 var carryGuards = []guard{
 	{
+		name:    "one-stall-counts-as-one-late-answer",
+		test:    test{"internal/rollback", "TestOneStallCostsAMachineNoneOfItsTime"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "machine-that-is-late-is-asked-by-every-round",
+		test:    test{"internal/rollback", "TestAMachineThatFallsSilentHasManyTriesInItsTime"},
+		symptom: `tries`,
+	},
+	{
+		name:    "machine-with-little-time-keeps-all-its-tries",
+		test:    test{"internal/rollback", "TestAMachineThatHasBeenSilentIsAskedThriceInEachRound"},
+		symptom: `tries in`,
+	},
+	{
 		name:    "answer-settles-no-question-about-another-run",
 		test:    test{"internal/rollback", settlesOnly + "another run"},
 		symptom: `census is over is true`,
