@@ -16,6 +16,13 @@ The longest wait of another write, beside one call or timer that hangs, in the s
 
 The last two rows also have [the keeper's fix](../bugs/k280-tests-that-pass-by-their-seeds.md), which was not timed by itself. A fatal call at two gateways ends 8 workers in 20 s, for 11.
 
+On real processes, one run each, with one route on two cores and a fatal call that was repeated for 30 s, the longest wait of another write was as follows. The earlier figures are [K121's](../bugs/k121-a-call-that-ends-its-worker.md), from another harness.
+
+| | five nodes | earlier | one node | earlier |
+|---|--:|--:|--:|--:|
+| it exits | 0.7 s | 0.5 s | 1.6 s | 1.3 s |
+| it hangs | 1.4 s | 2.9 s | 4.6 s | 12.6 s |
+
 **What failed.** The second row. An overdue timer fires just as a new leader's first trial arrives, so it hung the worker while a harmless call stood named.
 
 | other option | why not |
