@@ -40,8 +40,8 @@ func TestWorkersThatLoseAShardAreMovedOneAtATime(t *testing.T) {
 	w := newWorld(t, 1, 1, 10)
 	w.steady()
 	g := w.groups[len(w.groups)-1]
-	for _, n := range []group.Node{1, 2} {
-		w.worker(g.Crew, n).links = []mail.Link{{Shard: g.Shard(n), Silent: 5 * time.Second}}
+	for i, lost := range []group.Node{1, 2, 1, 2} { // the first two have lost their own
+		w.worker(g.Crew, group.Node(i+1)).links = []mail.Link{{Shard: g.Shard(lost), Silent: 5 * time.Second}}
 	}
 	w.until("a move", 10*time.Second, func() bool { return len(w.launches) > 0 })
 	if apart := w.until("another", 10*time.Second, func() bool { return len(w.launches) > 1 }); apart < 4*time.Second {

@@ -201,11 +201,15 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 
 // betterStays reports whether a worker's groups can do without the shards that it has lost, and the fault may well lie with those shards'
 // own machine, where its successor would go. That is so if most hosts have lost them. The first hosts to notice look like a few,
-// so a crew's workers also go one at a time: it can spare one.
+// so where two have, a crew's workers go one at a time: it can spare one.
 func (k *Keeper) betterStays(w *worker) bool {
-	lostByFew := func(shard int) bool { return k.hostsThatLost(shard, nil) <= max(len(k.fleet.hosts)/2, 1) }
+	few := max(len(k.fleet.hosts)/2, 1)
+	if k.peerHasJustMoved(w.slot) {
+		few = 1
+	}
+	lostByFew := func(shard int) bool { return k.hostsThatLost(shard, nil) <= few }
 	hasNoVoteToSpare := func(g *crewGroup) bool { return g.down() && g.voters() <= g.Quorum() }
-	return (!slices.ContainsFunc(w.cutOff, lostByFew) || k.peerHasJustMoved(w.slot)) && !slices.ContainsFunc(w.slot.crew.groups, hasNoVoteToSpare)
+	return !slices.ContainsFunc(w.cutOff, lostByFew) && !slices.ContainsFunc(w.slot.crew.groups, hasNoVoteToSpare)
 }
 
 // peerHasJustMoved reports whether another worker of a slot's crew is being moved, or has been too lately for any trouble to show.

@@ -8,7 +8,7 @@
 
 **Cost.** If only a minority of hosts reach a shard, its nodes may stay out for up to four minutes while their routes serve.
 
-**A second fix.** Two seeds of 700 were still late. The first hosts to notice the shard's loss look like a few, so two workers were moved to the bad machine within 0.4 s. While its routes do without the shard, a crew's workers now move one at a time, 4.4 s apart. That left one seed of 1,600. The cost is that wait for the second of two workers on a host that is really cut off.
+**A second fix.** Two seeds of 700 were still late. The first hosts to notice the shard's loss look like a few, so two workers were moved to the bad machine within 0.4 s. While its routes do without a shard that two hosts have lost, a crew's workers now move one at a time, 4.4 s apart. That left one seed of 1,600. Spacing all such moves, whoever had lost the shard, made `sim.TestACrewIsMovedInTimeFromThatMachineOnASlowNetwork` late.
 
 **What is left.** One worker is on the bad machine already, and another is sent there. Once the crew is down, every sound host counts as having lost a shard that it needs, so successors go to the bad machine too, even just after one has fallen silent there. All such seeds are of those without a catalog, whose failing launches give every host a score.
 
