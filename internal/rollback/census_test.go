@@ -447,3 +447,14 @@ func TestShardsComeBackToAChiefThatWasHeldUp(t *testing.T) {
 		t.Errorf("%d chiefs are asked, and the first %d times", chiefs, w.chief().petitioned)
 	}
 }
+
+// Bug TT1. Every call waited for its link, where any other machine with such a link has 20 ms.
+func TestARelayWithASlowLinkIsReplaced(t *testing.T) {
+	w := newLargeWorld(t, relayed)
+	w.relayBy(true).delay = 3 * Prompt
+	w.staysBusy()
+	w.pass(3 * time.Second)
+	if wait := w.longestWait(time.Second, w.admit); wait > 2*Prompt {
+		t.Errorf("a call waits %v", wait)
+	}
+}

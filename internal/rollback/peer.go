@@ -93,6 +93,15 @@ func (o *peer) stutters(now time.Duration) bool { return now-o.stutteredAt < shu
 // isFar reports whether the machine has been slow for longer than a stall would explain.
 func (o *peer) isFar() bool { return o.slowUntil-o.slowSince > 3*Longest/2 }
 
+// isFarRelay is told that a relay has answered. It is isFar, but allows for a silent machine in the section, and says so only once.
+func (o *peer) isFarRelay(now, asked time.Duration) bool {
+	if now-asked < 2*Prompt || now-o.slowUntil > Longest || o.isFar() {
+		o.slowSince = now
+	}
+	o.slowUntil = now
+	return o.isFar()
+}
+
 // isMute reports whether the machine has left its last look unanswered.
 func (o *peer) isMute(now time.Duration) bool {
 	return o.failed && now-o.datagramAt > Late || o.hasOwed(now, looks.patience)

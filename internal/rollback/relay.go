@@ -228,7 +228,7 @@ func (r *Relay) take(began time.Duration, standings []Standing, replies [][]peti
 	}
 }
 
-// askSection asks through the section's relay. If that fails it asks them all itself, and the first to answer is the next relay.
+// askSection asks through the section's relay. If that fails, or has long been slow, it asks them all itself, and the first to answer is the next relay.
 func (r *Relay) askSection(now time.Duration, machines []Machine, q Question, done func(time.Duration, *poll)) {
 	itself := func(now time.Duration) {
 		r.askAll(now, machines, q.Standings, func(now time.Duration, p *poll) {
@@ -247,6 +247,9 @@ func (r *Relay) askSection(now time.Duration, machines []Machine, q Question, do
 	r.jobs = append(r.jobs, job{p, func(now time.Duration) {
 		//guard:section-of-silent-relay-is-asked-all-the-same true
 		if p.first != nil {
+			if p.to[0].isFarRelay(now, p.began) {
+				delete(r.through, q.Section)
+			}
 			done(now, p)
 		} else {
 			itself(now)

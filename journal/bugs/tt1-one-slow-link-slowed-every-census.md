@@ -8,4 +8,6 @@
 
 **Cost.** If such a machine is the only one that knows better, it is heard only at its next turn, which is [N4](n4-memory-goes-back.md).
 
-**Tests.** `progress.TestAChiefWithASlowLinkTakesNoCensus` and `TestAMachineWithASlowLinkSoonHoldsUpNoCensus`.
+**The same mistake** was found later in relays, which were replaced only for silence. One whose answers have taken 40 ms for 1.5 s on end is now replaced too.
+
+**Tests.** `rollback.TestARelayWithASlowLinkIsReplaced`, `progress.TestAChiefWithASlowLinkTakesNoCensus` and `TestAMachineWithASlowLinkSoonHoldsUpNoCensus`.
