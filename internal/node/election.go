@@ -40,6 +40,7 @@ type election struct {
 	early      *mail.Peer    // a pre-vote that came while this node still had its leader. The keeper's word, or the end of its own probe, may be a moment behind it
 	campaign   loop.Timer
 	leaderGone bool
+	resigned   uint64 // the last term whose leader has said that it is over
 
 	probed     time.Duration // when it was last asked for a sign of life
 	termsRead  time.Duration // see readTerms
@@ -355,6 +356,13 @@ func (e *election) vote(candidate group.Node) {
 	e.voted = candidate
 }
 
+// asked follows a request for this node's vote. If a rejoin had taken it to that term already, nothing else shows that it has voted.
+func (e *election) asked(candidate group.Node) {
+	if m := e.m; !m.job.Loop.Closed() && m.replica.Leader == 0 && m.log.Head().Vote == candidate && e.backed.until == 0 {
+		e.vote(candidate)
+	}
+}
+
 // timeout lengthens a wait by the mail's round trip, and as campaigns fail in case that is wrong.
 // It has a limit, since nodes that wait send no mail, and so cannot see that it is quick again.
 func (e *election) timeout(d time.Duration) time.Duration {
@@ -427,6 +435,8 @@ func (e *election) changed(was replica.Status) {
 func (e *election) admit(p *mail.Peer) bool {
 	m, from, msg := e.m, p.From, p.Raft
 	switch msg.Type {
+	case mail.MsgApp, mail.MsgHeartbeat:
+		return msg.Term != e.resigned || m.now() >= m.resignedAt+health.Doubt // or else the resignation has overtaken it
 	case mail.MsgPreVoteResp:
 		return msg.Reject || !e.gaveWay
 	case mail.MsgTimeoutNow:

@@ -27,6 +27,7 @@ type watchdog struct {
 	reads, writes account
 	overdue       bool          // at the last check
 	slowUntil     time.Duration // see fetched
+	sparedUntil   time.Duration // see followerDied
 
 	// Writes that only a snapshot can make room for are turned away, and so are in neither account.
 	shutOut health.Debt
@@ -82,6 +83,14 @@ func (w *watchdog) answered(r *mail.Request) {
 func (w *watchdog) turnedAway() {
 	w.shutOut.Ask(w.leader.now())
 	w.timer.Within(health.Doubt)
+}
+
+// followerDied gives that one's successor the time to come, once for as long as no write moves. If it was needed for
+// a majority, a resignation would only add an election, which no other node could win against this one's longer log.
+func (w *watchdog) followerDied() {
+	if w.sparedUntil-health.Silence <= w.moved {
+		w.sparedUntil = w.leader.now() + health.Silence
+	}
 }
 
 // trimmed notes that the log has a new snapshot.
@@ -163,7 +172,7 @@ func (w *watchdog) check() {
 		limit = max(limit, health.Doubt+l.node.cfg.Crew.Allowance()) // no leader does better than the mail
 	}
 	w.overdue = w.answerOwed() >= limit || w.snapshotOwed()/w.snapshotPatience() >= limit
-	if was && w.overdue && l.node.cfg.Group.Size() > 1 { // a lone node would only begin its replay again
+	if was && w.overdue && l.now() >= w.sparedUntil && l.node.cfg.Group.Size() > 1 { // a lone node would only begin its replay again
 		l.node.reached("resigned for want of progress")
 		l.resign()
 		return

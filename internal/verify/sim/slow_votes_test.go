@@ -63,18 +63,76 @@ func TestNobodyStandsAgainstACandidateThatIsStoringItsVote(t *testing.T) {
 	})
 }
 
-func TestACandidateWhoseVotesAreLateKeepsItsTerm(t *testing.T) {
+func TestACandidateWhoseVotesAreLostAsksAgainInItsTerm(t *testing.T) {
 	play(t, func(s *stage) {
 		a := s.current[A]
 		votes := s.bar(to(a), raft(mail.MsgVoteResp))
 		s.stand(A)
 		term := s.term(A)
 		s.candidates = []*instance{a}
-		s.wait(health.Stall - 2*health.Retry)
-		votes.lift()
+		s.wait(health.Call)
+		votes.drop()
 		if s.must("A leads", s.leads(a)); s.r.term != term {
 			t.Errorf("it stood in term %d, and won term %d", term, s.r.term)
 		}
+	})
+}
+
+// B has been taken to A's term by a rejoin, so its vote changes neither its term nor its role.
+func TestAVoterThatWasInTheTermAlreadyDoesNotStand(t *testing.T) {
+	play(t, func(s *stage) {
+		a, b := s.current[A], s.current[B]
+		request := s.bar(from(a), raft(mail.MsgVote))
+		s.bar(to(a), raft(mail.MsgVoteResp))
+		s.bar(to(b), signals(mail.SignalStanding))
+		s.stand(A)
+		s.raise(s.term(A), B)
+		request.lift()
+		s.wait(10 * ms)
+		s.candidates = []*instance{b}
+		if s.runFor(health.Doubt, s.bar(from(b), raft(mail.MsgPreVote)).holds) {
+			t.Error("B stands against the candidate that has its vote")
+		}
+	})
+}
+
+func TestAnAppendThatAResignationHasOvertakenHoldsUpNoElection(t *testing.T) {
+	play(t, func(s *stage) {
+		a, b := s.openSailing(), s.current[B]
+		late := s.bar(from(a), to(b), raft(mail.MsgHeartbeat))
+		s.must("A sends a heartbeat", late.holds)
+		resigned := &mail.Peer{Group: s.r.ID, From: A, Signal: mail.SignalResigned, Term: s.term(A)}
+		s.candidates = []*instance{b}
+		stands := s.bar(from(b), raft(mail.MsgPreVote))
+		b.receive(letter{a.process, s.r.Slot(B).Address(), mail.Encode(resigned)})
+		s.wait(ms / 10)
+		late.lift()
+		s.wait(ms)
+		stands.kept = nil
+		if !s.runFor(health.Doubt, stands.holds) {
+			t.Error("B follows A again")
+		}
+	})
+}
+
+// Bug BJ2. Two nodes are silent, and a follower of the bare majority dies. Its successor takes over a second.
+func TestALeaderOfABareMajorityWaitsForAFollowersSuccessor(t *testing.T) {
+	play(t, func(s *stage) {
+		a := s.openSailing()
+		s.current[D].kill()
+		s.current[E].kill()
+		s.wait(2 * health.Silence)
+		resigns := s.bar(signals(mail.SignalResigned))
+		held := s.ask(0, "s1", hold)
+		s.current[C].kill()
+		a.receive(letter{s.launchers[0], s.r.Slot(A).Address(), mail.Encode(&mail.Gone{Node: C})})
+		s.wait(health.Silence - health.Retry/2)
+		s.start(C)
+		if s.runFor(health.Doubt, held); resigns.holds() {
+			t.Error("the leader has resigned")
+		}
+		s.start(D)
+		s.start(E)
 	})
 }
 
