@@ -218,6 +218,11 @@ func TestATimerThatRacesWithSleepFires(t *testing.T) {
 
 func TestANewKeeperWakesNobodyAndEvictsNobody(t *testing.T) {
 	withSleepers(t, 20, func(p *plan) { p.idleAfter, p.keepers = 20*time.Second, 2 }, func(d idleGroups) {
+		// The first keepers hold the absent catalog's launches against most hosts. They might crowd the crew on the rest, and a new one would rightly part it.
+		for _, k := range slices.Clone(d.keepers) {
+			k.kill()
+		}
+		d.stayAsleep("new keepers", 2*time.Second)
 		d.call(hold, recovery)
 		d.runFor(time.Second, nil)
 		elections := d.result.Paths["an election is won"]
