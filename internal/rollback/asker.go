@@ -56,6 +56,8 @@ type (
 	Grant struct {
 		Calls, Critical uint64
 		Step            Step
+		// Slow says that the rest are held up by an overload, so that their callers had better wait than ask again.
+		Slow bool
 	}
 )
 
@@ -97,7 +99,7 @@ type Asker struct {
 func NewAsker(shard Shard, number int, at Step, draw func() uint64) *Asker {
 	return &Asker{
 		poller: newPoller(shard, draw), shard: shard, own: Standing{Shard: number}, past: past{forgotten: at},
-		looking:     looking{noted: never, leapt: never, next: never, retry: never, wary: never, swept: never, absence: absence{noticed: never}},
+		looking:     looking{noted: never, leapt: never, last: never, next: never, retry: never, wary: never, swept: never, absence: absence{noticed: never}},
 		canvassing:  canvassing{owes: never},
 		petitioning: petitioning{last: never, next: never, failedAt: map[*peer]time.Duration{}},
 		saving:      saving{number: draw() * maxAsked, next: never, spreadAt: never},
@@ -122,7 +124,7 @@ func (a *Asker) Seat(c Circle) {
 		a.byHost[o.Host] = o
 	}
 	if len(c.Seats) == 0 {
-		a.petitioning.pause, a.petitioning.took = 0, 0
+		a.petitioning.pause, a.petitioning.took, a.slackGauge = 0, 0, slackGauge{}
 	}
 	for i, seat := range c.Seats {
 		for _, host := range seat {
@@ -195,6 +197,11 @@ func (a *Asker) Hear(now time.Duration, got *Answer, byCall bool) {
 	if a.hearSaved(now, got, byCall) {
 		return
 	}
+	if !byCall {
+		if o, took := a.timeDatagram(now, got.Number); slices.Contains(a.chiefs, o) {
+			a.timed(took)
+		}
+	}
 	p, s := a.find(got.Number)
 	if p == nil {
 		return
@@ -235,8 +242,9 @@ func (a *Asker) Tend(now time.Duration, d Demand) (g Grant, again time.Duration)
 	if !a.seated {
 		return g, Longest
 	}
-	a.expire(now, func(p *poll) { a.expireLook(now, p) })
-	g, again = Grant{d.Calls, d.Critical, a.saving.cleared}, Longest
+	a.tendSlack(now, a.petitioning.pause, len(a.chiefs))
+	a.expire(now, func(p *poll) { a.expireLook(now, p); a.timeSilence(now, p) })
+	g, again = Grant{d.Calls, d.Critical, a.saving.cleared, a.slack > 0}, Longest
 	looked := d
 	//guard:large-clusters-calls-wait-for-census false
 	if len(a.seats) > 0 {

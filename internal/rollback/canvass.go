@@ -64,7 +64,7 @@ func (a *Asker) tendCanvass(now time.Duration, calls uint64) (again time.Duratio
 // But a lost zone passes for one too, and its elections need several canvasses in a row.
 func (a *Asker) canvassCost() time.Duration {
 	cost := canvass.after(len(a.members) + len(a.circle.Rest))
-	return max(cost, min(cost*(1+a.Pause()/canvassYield), maxYield))
+	return max(cost, 2*a.slack, min(cost*(1+a.Pause()/canvassYield), maxYield))
 }
 
 // debtAt returns what is owed at a new cost. The canvasses of an overload must not hold up those that follow it.
@@ -91,7 +91,7 @@ func (v *canvassing) mayBegin(now time.Duration, calls uint64) bool {
 // sendCanvass sends a turn's datagrams.
 func (a *Asker) sendCanvass(now time.Duration, c *openCanvass) {
 	//guard:canvass-repeats-question-that-may-be-lost false
-	if c.sent != never && !c.resent && now-c.sent >= canvass.again {
+	if c.sent != never && !c.resent && now-c.sent >= canvass.again+c.Slack/2 {
 		c.cursor, c.resent = 0, true
 	}
 	for sent := 0; c.cursor < len(c.to) && sent < canvassStep; c.cursor++ {
@@ -110,13 +110,13 @@ func (a *Asker) sendCanvass(now time.Duration, c *openCanvass) {
 // One that has left a call unanswered is called once a second, and not waited for.
 func (a *Asker) callUnheard(now time.Duration, c *openCanvass) (done bool) {
 	p := c.poll
-	if c.passed == 0 && (now-c.sent < canvass.ifSlow || now-p.heardAt < canvass.ifSlow && now-c.sent < canvass.patience) {
+	if c.passed == 0 && (now-c.sent < canvass.ifSlow+p.Slack || now-p.heardAt < canvass.ifSlow && now-c.sent < canvass.patience+p.Slack) {
 		return false
 	}
 	for ; c.passed < len(p.to); c.passed++ {
 		s := &p.to[c.passed]
 		//guard:canvass-calls-machine-that-gets-no-datagrams true
-		if s.ended || now-s.datagramAt < Remembered || s.unreached && now-s.calledAt < Longest {
+		if s.ended || s.sinceDatagram(now) < Remembered || s.unreached && now-s.calledAt < Longest {
 			continue
 		}
 		if now < c.turn {

@@ -66,7 +66,7 @@ func (a *Asker) censusGap() time.Duration {
 
 // Pause is by how much the shard asks less often, because of an overload. A chief that is too busy to answer cannot name one.
 func (a *Asker) Pause() time.Duration {
-	return max(a.petitioning.pause, (a.petitioning.took-3*Prompt)/3)
+	return max(a.petitioning.pause, a.slack, (a.petitioning.took-3*Prompt)/3)
 }
 
 // aimAt times the next petition. One that left at some moment would be just in time for a census.
@@ -92,7 +92,7 @@ func (a *Asker) petition(now time.Duration, calls uint64) {
 	c := &a.petitioning
 	// In an overload the shards must not scatter among chiefs, each of which would ask every machine.
 	pace := census
-	if pace.patience = max(pace.patience, min(4*c.took, Longest)); c.pause > 0 && a.isOverloaded(now) {
+	if pace.patience = max(pace.patience, min(4*c.took, Longest)); c.pause > 0 && a.isOverloaded(now) || a.slack >= maxWait/2 {
 		pace.patience = Longest
 	}
 	p := a.begin(now, Question{Duty: ToCensus, Standings: a.standingForAll()}, []*peer{a.chief(now)}, pace.expecting(c.took))
@@ -126,6 +126,9 @@ func (a *Asker) weighCensus(now time.Duration, p openPetition) {
 // chief returns the first that is well, so that all shards share one census. Failing those, any member of the circle will do.
 func (a *Asker) chief(now time.Duration) *peer {
 	failedAt := func(o *peer) time.Duration { return cmp.Or(a.failedAt[o], never) }
+	if o := a.lastingChief(now); o != nil {
+		return o
+	}
 	// In an overload any chief is slow, and each one more would make it worse. So slowness does not count, and silence not for long.
 	if a.isOverloaded(now) {
 		there := slices.DeleteFunc(slices.Clone(a.chiefs), func(o *peer) bool {

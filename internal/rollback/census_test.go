@@ -138,7 +138,7 @@ func TestTheLargestCensusFitsADatagram(t *testing.T) {
 	var answered int
 	for shard := range 200 {
 		s := Standing{9000 + shard, math.MaxUint64, 1 << 34, far, slices.Repeat([]Mark{{1, 1}}, shard%2*(2+maxPetitions))}
-		sent := Question{math.MaxUint64 - uint64(shard), ToCensus, 999, 1000, []Standing{s}}
+		sent := Question{math.MaxUint64 - uint64(shard), ToCensus, 999, 1000, []Standing{s}, maxWait}
 		if got, err := ParseQuestion(sent.Append(nil)); err != nil || len(s.Follows) > 0 && !reflect.DeepEqual(got, sent) {
 			t.Fatalf("%v came back as %v, %v", sent, got, err)
 		}

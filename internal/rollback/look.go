@@ -34,7 +34,7 @@ const manyFronts = 4
 type looking struct {
 	open             []*look
 	covered, cleared uint64        // the last call that a look has been begun for, and that one has cleared
-	next             time.Duration // when another may begin
+	last, next       time.Duration // when one began, and when another may but for the slack
 	retry            time.Duration // when one is due for the calls that have been left waiting
 	wary             time.Duration // when a glance last fell short; never once a whole look has passed since
 	swept            time.Duration // when the whole circle was last asked
@@ -70,7 +70,7 @@ func (a *Asker) tendLooks(now time.Duration, d Demand) (again time.Duration) {
 	l.open = slices.DeleteFunc(l.open, func(k *look) bool { return a.conclude(now, k) })
 	again = Longest
 	if (d.Calls > l.cleared || l.absence.open) && a.fate == Serves && (d.Calls > l.covered || len(l.open) == 0) {
-		if again = l.next - now; d.Calls <= l.covered {
+		if again = max(l.next, l.last+min(a.slack, maxWait)) - now; d.Calls <= l.covered {
 			again = max(again, l.retry-now)
 		}
 		if again <= 0 {
@@ -91,7 +91,7 @@ func (a *Asker) tendLooks(now time.Duration, d Demand) (again time.Duration) {
 
 func (a *Asker) ask(now time.Duration, to []*peer) *poll {
 	p := a.poller.open(now, Question{Duty: ToLook, Standings: a.standingFor(to...)}, to, looks)
-	p.isLook = true
+	p.isLook, p.isTimed = true, len(a.seats) > 0
 	for i, o := range to {
 		if o.newest, o.place, o.resent = p, i, false; o.owing == never {
 			o.owing = now
@@ -128,11 +128,12 @@ func (a *Asker) beginLook(now time.Duration, d Demand) {
 	//guard:look-waits-longer-for-first-of-many-machines-without-shards false
 	k.fronts = fronts >= manyFronts
 	// Nothing waits for these. They show who is prompt, and have each clock read, before any is needed.
-	if now-l.swept >= Longest {
+	if now-l.swept >= Longest || a.slack > 0 && now-l.swept >= slackEvery {
 		if l.swept = now; k.isGlance {
 			a.ask(now, slices.DeleteFunc(slices.Clone(a.members), func(o *peer) bool { return o.newest == k.poll }))
 		}
 	}
+	l.last = now
 	gap := looks.after(len(asked))
 	if len(a.seats) > 0 && !k.isGlance {
 		gap = looks.gap + circleEach*time.Duration(len(asked))
@@ -168,7 +169,7 @@ func (a *Asker) inSeats(now time.Duration) (seated []*peer) {
 // unless one has got through where datagrams have not, or a small cluster's machine is silent.
 func (a *Asker) chase(now time.Duration, o *peer) {
 	p, quiet := o.newest, now-o.owing
-	if !o.resent && now-p.began >= looks.again {
+	if !o.resent && now-p.began >= looks.again+p.Slack/2 {
 		o.resent = true
 		a.send(now, p, o.place)
 	}
@@ -178,7 +179,7 @@ func (a *Asker) chase(now time.Duration, o *peer) {
 	//guard:small-clusters-silent-machine-is-called false
 	silent := len(a.seats) == 0 && (o.failed || quiet >= Late)
 	//guard:machine-whose-datagrams-are-late-is-called false
-	if !p.to[o.place].called && (o.calls > 0 || tries || silent) {
+	if !p.to[o.place].called && !a.spares(now, o) && (o.calls > 0 || tries || silent) {
 		a.call(now, p, o.place)
 	}
 }
@@ -279,7 +280,8 @@ func (a *Asker) conclude(now time.Duration, k *look) (over bool) {
 // isOverdue reports whether every machine that has yet to answer has had its time.
 func (k *look) isOverdue(now time.Duration, fewSeeds, noFront bool) bool {
 	for i, s := range k.to {
-		if !s.ended && (now-k.began < s.due || k.awaited[i] && (fewSeeds || noFront && s.Front)) {
+		//guard:overload-gives-each-machine-its-time-after-repeat s.due+k.Slack => s.due
+		if !s.ended && (now-k.began < s.due+k.Slack || k.awaited[i] && (fewSeeds || noFront && s.Front)) {
 			return false
 		}
 	}

@@ -24,6 +24,8 @@ type Question struct {
 	Duty              Duty
 	Section, Sections int // that is to be asked, of so many
 	Standings         []Standing
+	// Slack is how much longer than usual its asker waits, because of an overload.
+	Slack time.Duration
 }
 
 // An Answer has a finding for each standing of its question.
@@ -99,6 +101,7 @@ func (q *Question) Append(b []byte) []byte {
 	w.Byte(byte(q.Duty))
 	w.Uint(uint64(q.Section))
 	w.Uint(uint64(q.Sections))
+	w.Uint(uint64(q.Slack / ms))
 	w.Uint(uint64(len(q.Standings)))
 	for i := range q.Standings {
 		q.Standings[i].write(&w)
@@ -109,7 +112,9 @@ func (q *Question) Append(b []byte) []byte {
 // ParseQuestion keeps none of b.
 func ParseQuestion(b []byte) (Question, error) {
 	r := codec.NewReader(b)
-	q := Question{r.Fixed(), Duty(r.Byte()), int(r.Uint()), int(r.Uint()), make([]Standing, r.Count())}
+	q := Question{Number: r.Fixed(), Duty: Duty(r.Byte()), Section: int(r.Uint()), Sections: int(r.Uint())}
+	q.Slack = time.Duration(min(r.Uint(), uint64(maxWait/ms))) * ms
+	q.Standings = make([]Standing, r.Count())
 	follows := make([]Mark, 0, r.Len()/3)
 	for i := range q.Standings {
 		s := Standing{Shard: int(r.Uint()), Run: store.Boot(r.Fixed()), Count: r.Uint(), Mark: readMark(&r)}

@@ -17,7 +17,7 @@ func TestFormatOfQuestions(t *testing.T) {
 	g := golden.Open(t, "questions")
 	for duty := range ToCensus + 1 {
 		golden.Format[Question]{Encode: func(q Question) []byte { return q.Append(nil) }, Decode: ParseQuestion}.
-			Pin(g, fmt.Sprint("a question with duty ", duty), Question{1 << 16, duty, 2, 5, []Standing{aStanding}})
+			Pin(g, fmt.Sprint("a question with duty ", duty), Question{1 << 16, duty, 2, 5, []Standing{aStanding}, maxWait})
 	}
 	answers := golden.Format[Answer]{Encode: func(a Answer) []byte { return a.Append(nil) }, Decode: ParseAnswer}
 	answers.Pin(g, "an answer to a save", anAnswer)

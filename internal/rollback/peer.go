@@ -12,10 +12,11 @@ const (
 // A peer is what has been learnt of another machine.
 type peer struct {
 	Machine
-	datagramAt time.Duration // when it last answered by one
-	calledAt   time.Duration
-	calls      int // that have got through since that datagram
-	served     int // those of them that were not refused
+	datagramAt     time.Duration // when it last answered by one
+	lateDatagramAt time.Duration // when it last did after the question had expired
+	calledAt       time.Duration
+	calls          int // that have got through since that datagram
+	served         int // those of them that were not refused
 
 	silent              bool // it has left a canvass or a census unanswered, or keeps being late for them
 	lates               int
@@ -42,7 +43,7 @@ type peer struct {
 
 func newPeer(m Machine) *peer {
 	return &peer{
-		Machine: m, datagramAt: never, reportedAt: never, stutteredAt: never, calledAt: never, owing: never, settled: never, owes: never, lateAt: never,
+		Machine: m, datagramAt: never, lateDatagramAt: never, reportedAt: never, stutteredAt: never, calledAt: never, owing: never, settled: never, owes: never, lateAt: never,
 		clock: clock{since: never, leaptAt: never},
 	}
 }

@@ -23,10 +23,11 @@ type poll struct {
 	// nearly is how long all but the slowest few took, or the relay.
 	nearly time.Duration
 
-	found  []Finding
-	first  *peer // to have answered
-	over   bool  // so those two no longer change
-	isLook bool  // its questions show how prompt a machine is
+	found   []Finding
+	first   *peer // to have answered
+	over    bool  // so those two no longer change
+	isLook  bool  // its questions show how prompt a machine is
+	isTimed bool  // its answers are, however late
 
 	earlier []*poll   // that were asking the same of the same machines when it began
 	carried standings // those that a later poll has asked about again
@@ -38,7 +39,7 @@ type slot struct {
 	again         time.Duration // likewise, less the round trip
 	answeredLater standings     // in a later poll
 	ended, called bool
-	heard         bool
+	heard, timed  bool
 	late          bool // its answer was
 	answered      bool // a look, though it may not vouch for the shard's clock
 }
@@ -59,6 +60,7 @@ type poller struct {
 	order []*poll
 	// pursued are the polls of censuses that were open when the last began.
 	pursued []*poll
+	slackGauge
 }
 
 func newPoller(post Post, draw func() uint64) poller {
@@ -86,7 +88,7 @@ func (r *poller) peersOf(machines []Machine) []*peer {
 // open returns a poll that has yet to ask anyone.
 func (r *poller) open(now time.Duration, q Question, to []*peer, pace pace) *poll {
 	//guard:answer-to-shards-other-life-is-ignored r.draw() => uint64(len(r.polls) + 1)
-	q.Number = r.draw() * maxAsked
+	q.Number, q.Slack = r.draw()*maxAsked, min(r.slack, maxWait)
 	p := &poll{Question: q, pace: pace, began: now, to: make([]slot, len(to)), left: len(to), found: make([]Finding, len(q.Standings))}
 	for i, o := range to {
 		p.to[i] = slot{peer: o, due: pace.patience, again: pace.again}
@@ -168,6 +170,7 @@ func (p *poll) refuse(s *slot) {
 func (r *poller) expire(now time.Duration, each func(*poll)) {
 	for ; len(r.order) > 0 && now >= r.order[0].expires; r.order = r.order[1:] {
 		delete(r.polls, r.order[0].Number)
+		r.keepOverdue(r.order[0])
 		each(r.order[0])
 		r.order[0] = nil
 	}
@@ -176,6 +179,7 @@ func (r *poller) expire(now time.Duration, each func(*poll)) {
 // begin asks some machines for their part in a census.
 func (r *poller) begin(now time.Duration, q Question, to []*peer, pace pace) *poll {
 	p := r.open(now, q, to, pace)
+	p.isTimed = q.Duty == ToMeet
 	for i, o := range to {
 		if o.silent && pace.ifSlow > 0 {
 			p.to[i].due = pace.ifSlow
@@ -202,20 +206,20 @@ func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 		}
 		tries := waited >= Prompt && s.isUnheard(now) && now-s.calledAt > Longest
 		//guard:census-calls-machine-that-gets-no-datagrams !s.called => false
-		if !s.called && (s.served > 0 && s.isUnheard(now) || tries) {
+		if !s.called && !r.spares(now, s.peer) && (s.served > 0 && s.isUnheard(now) || tries) {
 			r.call(now, p, i)
 		}
 		// No answer is overdue before a round trip, and later rounds take the place of the early tries, unless there is time for no others.
-		overdue := waited - p.quickest
+		overdue := waited - p.Slack/2 - p.quickest
 		//guard:machine-that-is-late-is-asked-by-every-round p.Duty != ToMeet => true
 		isCarried := p.carried == p.all() && (overdue < Prompt || p.Duty != ToMeet)
 		//guard:machine-with-little-time-keeps-all-its-tries false
 		if s.due < p.patience {
-			overdue, isCarried = waited, false
+			overdue, isCarried = waited-p.Slack/2, false
 		}
 		switch {
 		//guard:census-gives-each-machine-its-time true
-		case waited >= s.due:
+		case waited >= min(s.due+p.Slack, Longest):
 			p.refuse(s)
 		//guard:census-repeats-summons-that-may-be-lost false
 		case repeats && !isCarried && overdue >= s.again:

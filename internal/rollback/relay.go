@@ -53,6 +53,7 @@ type Relay struct {
 	gauged  time.Duration   // when the last of those was over
 	through map[int]string  // the relay of each section
 	stutter stutterGauge
+	slacks  slacks
 }
 
 type job struct {
@@ -83,9 +84,11 @@ func (r *Relay) Obey(now time.Duration, q Question, byCall bool, reply func(Answ
 		reply(Answer{Number: q.Number, Findings: found, Next: next, Pause: r.pause(), Stutters: r.stutter.isBad()})
 	}
 	if q.Duty == ToCensus {
+		r.slacks.note(now, q.Standings[0].Shard, q.Slack)
 		r.waiting = append(r.waiting, petition{q.Standings[0], func(f Finding) { answer(r.next-now, f) }})
 		return
 	}
+	r.slack = q.Slack
 	r.askAll(now, r.site.Sections(q.Sections)[q.Section], q.Standings, func(_ time.Duration, p *poll) {
 		//guard:relay-adds-what-it-knows join(p.found, r.site.Meet(q.Standings)) => p.found
 		answer(p.usual, join(p.found, r.site.Meet(q.Standings))...)
@@ -94,6 +97,9 @@ func (r *Relay) Obey(now time.Duration, q Question, byCall bool, reply func(Answ
 
 // Hear takes an answer.
 func (r *Relay) Hear(now time.Duration, a *Answer, byCall bool) {
+	if !byCall {
+		r.timeDatagram(now, a.Number)
+	}
 	if p, s := r.find(a.Number); p != nil {
 		if s.heardBy(now, p.began, byCall); byCall {
 			s.served = s.calls
@@ -143,7 +149,7 @@ func (r *Relay) Rest(now time.Duration) time.Duration {
 }
 
 // pause is what an overload adds to the time between two rounds. The shards are told, and ask as much less.
-func (r *Relay) pause() time.Duration { return min(max(2*(r.lag-bearable), 0), Late) }
+func (r *Relay) pause() time.Duration { return max(min(2*(r.lag-bearable), Late), r.slack) }
 
 // gauge is told of the polls of a census's sections. On full processors most machines are still quick, but each section
 // has some that are not. A machine that keeps being slow is hardly waited for, so the median machine counts too.
@@ -167,6 +173,7 @@ func (r *Relay) gauge(began, now time.Duration, polls []*poll) {
 
 // takeAll begins as many censuses as the standings that wait fill. A shard that has asked twice is in one, with its last.
 func (r *Relay) takeAll(now time.Duration) {
+	r.slack = r.slacks.median(now)
 	if now-r.next > Late { // no shard is in step with it
 		r.next = now
 	}

@@ -38,6 +38,7 @@ type world struct {
 	// network is nil if datagrams take no time but their machine's delay.
 	network *network
 	*host
+	shards []*host // all that have been started
 }
 
 // A machine is another one.
@@ -143,6 +144,7 @@ func newWorldOf(t *testing.T, machines int, seed uint64) *world {
 // startShard makes a new shard the one that the world's methods speak of.
 func (w *world) startShard(number int) {
 	w.host = &host{w: w, mark: Mark{Step: firstStep}, turnAt: never, homeSync: ms}
+	w.shards = append(w.shards, w.host)
 	w.asker = NewAsker(w.host, number, firstStep, w.host.draw)
 	w.do(func(a *Asker) { a.Counted(run, count) })
 	w.seat()
@@ -472,7 +474,7 @@ func (h *host) wake(within time.Duration) {
 		now, d := w.now, h.demand
 		h.inputs, h.turnAt = append(h.inputs, func(a *Asker) { a.Tend(now, d) }), never
 		g, again := h.asker.Tend(now, d)
-		h.grant = Grant{max(h.grant.Calls, g.Calls), max(h.grant.Critical, g.Critical), max(h.grant.Step, g.Step)}
+		h.grant = Grant{max(h.grant.Calls, g.Calls), max(h.grant.Critical, g.Critical), max(h.grant.Step, g.Step), g.Slow}
 		if h.grant.Calls < d.Calls || h.grant.Critical < d.Critical || h.grant.Step < d.Step {
 			again = min(again, 2*tick) // the loop looks at the answers that it holds
 		}

@@ -105,7 +105,7 @@ func (c *call) isWitnessed() bool { return c.step == 0 || c.loop.lease.steps().I
 
 // remind tells a caller to go on waiting, if that is due. A shard whose steps have stalled is given up as soon as a dead one.
 func (c *call) remind(now time.Duration) {
-	if now-max(c.arrived, c.reminded) >= remindEvery && !c.isWitnessed() && c.loop.lease.stall.Load() == nil {
+	if now-max(c.arrived, c.reminded) >= remindEvery && (!c.isWitnessed() || c.loop.lease.grant.Slow) && c.loop.lease.stall.Load() == nil {
 		c.reminded = now
 		c.loop.answer(c.conn, &wire.Answer{Number: c.request.Number, Held: true})
 	}

@@ -114,6 +114,23 @@ func TestACallerHearsInEachTimeoutThatItsAnswerIsHeld(t *testing.T) {
 	})
 }
 
+// Bug QO4. A call that timed out came again, and waited for a later canvass, so no election ended.
+func TestACallerGoesOnWaitingOnlyForWitnessesThatAreSlow(t *testing.T) {
+	for _, slow := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 0)
+			r.lease = new(Lease)
+			r.lease.SetWitnesses(func(rollback.Demand) (rollback.Grant, time.Duration) { return rollback.Grant{Slow: slow}, 0 })
+			r.lease.Renew(time.Now())
+			c := r.connect()
+			c.send(read)
+			if r.pass(store.Timeout); c.reminders() > 0 != slow || !c.waits() {
+				t.Errorf("the witnesses are slow: %v, and the caller is told otherwise", slow)
+			}
+		})
+	}
+}
+
 // Bug S20. The disk has taken a write, and has no room for its step.
 func TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

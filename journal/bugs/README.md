@@ -59,7 +59,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A250](a250-a-silent-machine.md) One machine that is silent slows every write
 - [CD1, CD3](cd1-a-guest-is-taken-at-its-word.md) A hostile library client can stop routes
 - [CG2](cg2-a-gateways-restart-makes-ttls-late.md) A gateway's restart makes TTLs late
-- [CE5](ce5-a-false-alarm-of-a-reverted-volume.md) A shard logs that its volume has been reverted, and it has not
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files (partly open)
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s
@@ -943,3 +942,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [DA1](da1-a-shard-that-fell-behind-stayed-behind.md) A shard that had fallen behind stayed behind
 - [BJ2](bj2-a-zones-return-stopped-routes.md) A zone that left or returned stopped routes for seconds
 - [BJ4](bj4-slow-votes-spoiled-elections.md) Slow votes spoiled elections
+- [CE5](ce5-a-false-alarm-of-a-reverted-volume.md) A shard logs that its volume has been reverted, and it has not

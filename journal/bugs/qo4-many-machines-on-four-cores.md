@@ -15,8 +15,13 @@ None that stopped served again before it was ended, up to 45 s later. The runs t
 
 **Fix.** Shards keep their chief in an overload, and all ask less: [the journal](../decisions/pacing-censuses.md) has the trace and the figures. At 300 writes a second, four runs of four then served, with gaps of up to 8 s.
 
-**Still open.** At 600 a run was failing when it ended. **And a stopped cluster still does not come back on real processes.** At 150 writes a second, 60 busy loops shared the four cores for 12 s. Neither the old build nor the new served in the 35 s after them.
-A second run of the new one decided a fifth of its writes, with one chief and about 17,000 questions a second, half of them canvasses'. A build that asked no witness never stopped. What fills the cores in that state was not found.
+**It still stayed down** after 60 busy loops had shared the cores for 12 s, and later did not start at all. A second model tester found that new connections multiplied, and that the seeds starved.
+
+**Second cause.** A late answer brought a new connection and its proof, a repeat, a call, another chief and another canvass.
+
+**Second fix.** Late calls keep their connections, routine callers wait for them, and one slack spaces every round: [the journal](../decisions/one-budget.md) has the counts, the runs and the price.
+
+**Still open.** After such a burst the slowest route may take over 5 s. When the host itself is slow, the start takes over a minute. No test shows that, since it is the processors' time.
 
 **Tried first.** The same command ran for 15 s, with up to four builds side by side on four cores each, which it keeps full. These are write p50s in ms, all invalid. The row in bold was kept until the cause was found.
 
@@ -30,4 +35,5 @@ A second run of the new one decided a fifth of its writes, with one chief and ab
 | that, with a pause by the quickest section's time too | 799, stopped |
 | that, with petitions spread over the time that one takes | 709 and then stopped, 569 |
 
-**Tests.** `rollback.TestAnOverloadBringsFewerQuestionsAndEndsWithItsCause` and `TestShardsAskLessOfEveryKindInAnOverload`. None of what is still open.
+**Tests.** `rollback.TestAnOverloadBringsFewerQuestionsAndEndsWithItsCause` and `TestShardsAskLessOfEveryKindInAnOverload`. For the second fix, `rollback.TestLateAnswersBringFewQuestionsAndNoCalls` counts 1,200 questions a second where there were 10,700 and 144 calls.
+Also [`httpjson`'s](../../internal/base/httpjson/late_test.go), `shard.TestACallerGoesOnWaitingOnlyForWitnessesThatAreSlow` and `natsbox.TestServersThatAreLateTogetherKeepTheirConnections`.

@@ -185,3 +185,4 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [holes.md](holes.md) | a low disk punches holes in its garbage, since shards that share it cannot all drain; why the mark does not follow the rate |
 | [fewer-crews.md](fewer-crews.md) | six crews at most for the launchers' sake, and what that gains on 66 machines |
 | [a-zone-that-returns.md](a-zone-that-returns.md) | rejoins take turns, and a candidate says that it stands; why not fewer store calls |
+| [one-budget.md](one-budget.md) | a late answer brings no connection, repeat or further round; polite clients, and the slack |

@@ -189,6 +189,28 @@ var circleGuards = []guard{
 		speed:   true,
 	},
 	{
+		name:    "late-answers-bring-fewer-questions",
+		test:    test{"internal/rollback", "TestLateAnswersBringFewQuestionsAndNoCalls"},
+		symptom: `answers that take`,
+		speed:   true,
+	},
+	{
+		name:    "overload-lasts-while-late-chiefs-drop-questions",
+		test:    test{"internal/rollback", "TestAnOverloadLastsWhileLateChiefsDropQuestions"},
+		symptom: `as if all were well`,
+		speed:   true,
+	},
+	{
+		name:    "overload-gives-each-machine-its-time-after-repeat",
+		test:    test{"internal/rollback", "TestAnOverloadHidesNoMachineWhoseQuestionIsLost"},
+		symptom: `has passed without it`,
+	},
+	{
+		name:    "overload-spares-only-machines-that-datagrams-reach",
+		test:    test{"internal/rollback", "TestAnOverloadHidesNoMachineThatGetsNoDatagrams"},
+		symptom: `has not been heard`,
+	},
+	{
 		name:    "late-answer-costs-no-connection",
 		test:    test{"internal/base/httpjson", "TestLateAnswersCostNoConnection"},
 		symptom: `late answers have cost`,
