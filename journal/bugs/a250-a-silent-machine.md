@@ -13,5 +13,6 @@ When a call comes, the two runs are the same until K's answer could have arrived
 **What the rule allows** is the wait for the next look, and 20 ms in that: 20 to 25.25 ms on six machines, and up to 27 on twelve. A quiet shard took up to 10 ms more, since it spaced its looks as if they were over at once.
 It no longer does beside a slow machine, and `rollback.TestASilentMachineOfSixCostsACallOnlyItsOwnWait` holds it to that bound.
 Above twelve machines a census gives a silent one the same 20 ms, and a canvass 50: see [the journal](../decisions/failures-at-the-peak.md#one-bad-machine-of-fifteen).
+A call among 66 machines now waits 27 ms for that, where it waited 33, and a chief that falls silent holds it up for 300 ms once, where it was 500: see [the steady census](../decisions/steady-census.md#faults).
 
 **Test.** `rollback.TestASilentMachineOfASmallClusterSoonHoldsUpNoCall` is expected to fail.

@@ -12,7 +12,7 @@
 - That would [scatter the shards](qo4-many-machines-on-four-cores.md), but any answer from the first chief, however late, now brings them back.
 - A pause counts in full, so one of 400 ms has the chief ask to be replaced. It goes on asking for ten seconds, so that all shards hear it.
 
-On 66 quiet machines in simulated time, write p99 in the first three seconds of that fault went from 1,007 ms to 267. That is what it is when the chief is spared: a look gives a machine that was prompt 250 ms. [The journal](../decisions/steady-census.md) has more.
+On 66 quiet machines in simulated time, write p99 in the first three seconds of that fault went from 1,007 ms to 281. That is about what it is when the chief is spared: a look gives a machine that was prompt 250 ms. [The journal](../decisions/steady-census.md) has more.
 
 **Cost.** While the first chief is held up for over 150 ms, the second asks every machine too.
 

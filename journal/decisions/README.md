@@ -175,6 +175,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [overlapping-censuses.md](overlapping-censuses.md) | a census waits for its slowest machine, so four may be under way; pacing by the median machine |
 | [other-ways-in.md](other-ways-in.md) | PostgreSQL against 0.2.0: two waits that were removed, and shared transactions, which lost |
 | [steady-census.md](steady-census.md) | rounds on a grid, whose answers settle earlier ones; fewer saves; a chief is left after 150 ms, and taken back |
+| [early-acknowledgments.md](early-acknowledgments.md) | a model of acknowledgments that travel while their census does: sound under seven rules, and not built |
 | [pacing-censuses.md](pacing-censuses.md) | in an overload shards keep one chief, whose pause spaces every kind of question; a slow network is no overload |
 | [readers-are-told.md](readers-are-told.md) | pages and streams of the log say how far they have read, and in which lineage; why the last entry is still checked |
 | [late-and-empty-answers.md](late-and-empty-answers.md) | why no late request or empty answer of a bucket spoils a series |

@@ -42,6 +42,7 @@ These are a write's stay in its shard, as p50 and p99 in ms, and thousands of qu
 | 1,000 busy | 75, 114 | 99, 174 | 97, 158 | 83, 64 |
 
 What is left above the limit is half of the time between two petitions, the millisecond by which they are early, and beyond 128 machines the relays' round trip. The store's own 7 ms bound the quiet rows.
+**The limit itself is most of the wait.** It is the slowest machine's stall, so no pacing brings p99 on 66 busy machines below about 100 ms. [Early acknowledgments](early-acknowledgments.md) would hide a round trip of it.
 
 ## Each change by itself
 
@@ -89,10 +90,15 @@ On 66 quiet machines. These are write p50 and p99 in ms, in the fault's first th
 | a bystander hangs | 34, 109; 33, 60 | 27, 101; 27, 48 |
 | the chief hangs | 35, 497; 34, 59 | 28, 278; 27, 47 |
 | a bystander runs for 10 ms in every 80 | 73, 114; 74, 115 | 40, 81; 41, 81 |
-| the chief does, on busy hosts | 192, 367; 192, 391 | 60, 161; 47, 108 |
-| the chief's zone runs for 10 ms in every 900 | 161, 1,007; 31, 260 | 28, 267; 28, 108 |
-| in every 300 | 316, 1,112; 142, 263 | 42, 299; 30, 110 |
-| its answers take 60 ms | 163, 266; 112, 142 | 93, 131; 27, 47 |
+| the chief does, on busy hosts | 192, 367; 192, 391 | 60, 161; 47, 108‡ |
+| the chief's zone runs for 10 ms in every 900 | 161, 1,007; 31, 260 | 28, 281; 28, 108 |
+| in every 300 | 316, 1,112; 142, 263 | 45, 300; 31, 110 |
+| its answers take 60 ms | 163, 266; 112, 142 | 93, 156; 27, 43 |
+
+‡ Before a stall counted once.
+
+The first seconds' p99 is the 250 ms that a look gives a machine which was prompt, or the chief's 150 and then the census's 100. The 27 ms that remain are [A250](../bugs/a250-a-silent-machine.md), which the rule demands.
+**Beside a dead zone the chief asks 14,800 questions a second, for 8,800,** since each silent machine keeps its three tries.
 
 [WF2](../bugs/wf2-a-chief-that-paused-with-its-zone.md) and [QD2](../bugs/qd2-a-chief-that-keeps-pausing.md) have the changes in how a chief is left. Two more were needed:
 
@@ -109,6 +115,13 @@ On 66 quiet machines. These are write p50 and p99 in ms, in the fault's first th
 | after | 8.8, 19; 7.9, 18; 8.6, 19 | 2.65, 2.46, 2.61 |
 
 42 machines at 400 writes a second, with the store's delay, nearly fill those cores, and showed no gain: 17.5, 49 and 23.9, 65 before, and 17.3, 47, then 17.5, 60 and 43.8, 166 after. The host was busiest in that last run.
+
+15 machines at 300 writes a second ran once each with `--phases steady,slow-front` and `steady,hung-front`, for 12 s. The host's speed varied, as the steady p50s show: 27 and 23 ms before, and 24 and 16 after.
+
+| write p50, p99; p99 with the onset | before | after |
+|---|---|---|
+| the chief's machine stops for 60 ms in every 80 | 57, 103; 132 | 47, 101; 131 |
+| it hangs | 41, 68; 508 | 28, 38; 160 |
 
 ## What lost, or was not built
 
