@@ -245,7 +245,7 @@ func (l *logWatcher) render(o state.Outcome, out *Reply) ([]byte, error) {
 		d := &page.Decisions[i]
 		before = len(out.json)
 		if err := out.appendEvent(d.Index, func() error { return l.endpoint.Entry(out, d) }); err != nil {
-			return nil, broken(l.route, err)
+			return nil, broken(l.route, fmt.Errorf("the entry at index %d: %w", d.Index, err))
 		}
 	}
 	//guard:stream-says-how-far-it-has-read false

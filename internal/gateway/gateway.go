@@ -357,7 +357,7 @@ func (g *Gateway) render(c *call, o state.Outcome, out *Reply) (err error) {
 			err = c.render(out, c.command, o)
 		}
 		if _, refused := err.(*Problem); err != nil && !refused {
-			return broken(c.to, err)
+			return broken(c.to, fmt.Errorf("%s at index %d, of %d bytes: %w", c.endpoint.Name, o.Index, len(o.Answer), err))
 		}
 		return err
 	case s == state.Failed: // the worker has logged why
