@@ -38,7 +38,9 @@ func (s *State) attemptAs(begin beginning, hold *lsm.Hold, run func(*lsm.Txn)) (
 	txn := begin(s.tree, hold)
 	run(txn)
 	if !txn.Missed() || txn.Refusal() != nil {
-		hold.Release()
+		if hold.Release(); txn.Refusal() == lsm.ErrNoBandwidth {
+			s.noteSqueeze()
+		}
 		return nil, txn.Refusal()
 	}
 	if hold == nil {
