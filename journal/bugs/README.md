@@ -907,6 +907,8 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [CC2](cc2-journeys-stopped-after-a-restore.md) Journeys stopped while a restore's rechecks ran
 - [BE3, BE7, BE11](be7-an-answer-that-was-arriving-was-given-up.md) The clients gave up on answers that were on their way
 - [BE2, BJ5](be2-a-slow-watcher-got-old-maps.md) The TypeScript client gave old maps, and waited 12 s for a dead gateway
+- [BJ5](bj5-a-machine-that-restarted-said-nothing.md) Calls waited 12 s for a gateway whose machine had restarted
+- [FL2](fl2-handshakes-fed-themselves.md) With TLS, new connections took the time that would have made them needless
 - [BE8](be8-a-write-that-took-effect-was-called-refused.md) A write that had taken effect was called refused
 - [BD8, BD9, BE10](bd9-three-small-breaks.md) A list's tag, a null in `take`, and a long search
 - [CB1, CB5](cb5-the-streams-commands-gave-up.md) `mayfly append` and `mayfly tail` gave up beside dead gateways, and on a slow link

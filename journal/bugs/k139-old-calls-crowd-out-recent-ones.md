@@ -14,6 +14,20 @@
 1. A call that has waited 100 ms for an overloaded worker is refused by its courier, which cannot tell old from new. That is the manual's rule for overload.
 2. A quick refusal is the leader's, for a call that needs a fetch. Old refunds write many blocks, which push a booking of a few seconds ago out of the cache. The simulator shows this one.
 
-**Still open. No fix has been tried.** Fetches from the newest runs could have more room, as those of indexes have. The first cause would take turns by scope within each route's line.
+**Fix,** of the second. Once a leader has refused a call for want of bandwidth, it [notes the scopes that keep new commands](../../internal/node/rsm/fresh.go), as a hold does. For 10 s, calls on those have four times the room to fetch.
+To favour the newest runs, as we had thought of, would favour the old refunds too, whose rows are in those. That was not built.
 
-**Test.** `sim.TestAFloodOfOldCallsSparesRecentBookings`, expected to fail.
+Side by side, on three cores each, with the load above for 20 s:
+
+| | writes on new sailings: tried again | refused four times | old calls decided a second |
+|---|--:|--:|--:|
+| before | 958 | 90 | 7,516 |
+| after | 516 | 5 | 7,444 |
+
+In the simulator, the slowest release beside 2,500 to 8,000 old calls a second took 87 to 297 ms.
+
+**What is left** is probably the first cause, which is the rule for any overload of a worker. Old calls on a sailing that still sells are favoured too.
+
+**Cost.** While it refuses calls, a leader keeps the names of up to 1,024 scopes. Otherwise a call tests one pointer.
+
+**Test.** `sim.TestAFloodOfOldCallsSparesRecentBookings`.

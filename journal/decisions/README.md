@@ -52,6 +52,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [watching.md](watching.md) | the leader pushes the log to one stream a gateway; watching a sailing; why the ETag is a hash |
 | [recovery-under-load.md](recovery-under-load.md) | a backlog waits in the gateway, behind a window for each worker |
 | [flood.md](flood.md) | a gateway reads no faster than its courier, and holds its refusals back |
+| [new-connections.md](new-connections.md) | TLS handshakes in rounds, so that clients who dial when answers are late feed no overload |
 | [restarts.md](restarts.md) | the timeline of a restart and of a storm, and one bad machine of fifteen |
 | [failures-at-the-peak.md](failures-at-the-peak.md) | a stall, a restart of everything and one bad machine on 0.4.0: the least times, the phases, and what the witnesses allow |
 | [storms.md](storms.md) | a crew that loses three of five at the peak, and three designs that lost |

@@ -78,6 +78,6 @@ The simulator found all three once it had a bandwidth cap.
 ## What is left
 
 - Under lasting overload a block stays in the cache for only a few seconds. At 8,000 old calls a second, 1 to 2% of
-  the writes on new sailings were refused four times in a row. That is [K139](../bugs/k139-old-calls-crowd-out-recent-ones.md).
+  the writes on new sailings were refused four times in a row. That was [K139](../bugs/k139-old-calls-crowd-out-recent-ones.md).
 - A refund of a booking of 1 KB logs a few dozen bytes and writes kilobytes. Under the load above a node wrote about 30
   bytes for each byte logged, where the goal is 10.

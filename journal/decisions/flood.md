@@ -168,3 +168,27 @@ Two things make the share lower and less steady than that. The most is the best 
 We left both, since to change them would only be kinder.
 
 *A wrong guess:* that the gateways, with two threads among 22 processes, get too little of the cores. At a niceness of −6 they took 0.91 for 0.70, and the cluster decided 7,500 writes a second for 8,838, side by side.
+
+## Measured again
+
+Nothing in this section changed the code. All ran on six cores of a busy VM, with 200 routes on two of them.
+
+**The share depends on the climb, and on the VM.** Two runs of `flood` decided 119% and 125% of their mosts, which were only 9,010 and 10,882. In the longer one, the rate rose from 11,300 in the first 5 s to 15,400 after 20 s.
+So it decided 88% of the best that it showed, and a short flood does worse. Why it rises was not traced. In a profile, reading and shedding the refused took about 6% of the cluster's cores, before their answers.
+
+**Neither run counted as normal again.** After the longer one, write p99 was about 70 ms for the usual 40 to 56. It had 70 handovers in the flood and 37 after it, and the shorter had 18 after it. We still suspect the crews' surveys.
+A 429 took up to 7.8 s at p99, as its client saw it. In a run whose host took 4.5 cores, the generator was seconds late, its connections timed out, and the cluster did not catch up.
+
+**G10 on real processes.** Customers come back 1.25 s after a 429, and never give up. Every shard was stopped.
+
+| cores | writes a second | outage, s | calls waiting | afterwards |
+|--:|--:|--:|--:|---|
+| 2 | 6,000 | 20 | 232,000 | gone in about 24 s |
+| 2 | 6,000 | 24 | 295,000 | 71,000 after 25 s |
+| 1 | 3,000 | 45 | 305,000 | 285,000 after 34 s |
+
+In the last, 45,000 refusals a second took about 13% of the core. The load alone nearly filled the rest.
+
+*A wrong guess:* that a backlog drains slowly because it comes in waves, between which the gateway holds refusals for nothing. [We let those go](../measurements/refusals-by-answers.patch) at half the pace of the answers. The backlog of 20 s was then gone in about 29 s, for 24, in one run each.
+
+**One answer could not be read.** In the run that did not catch up, a gateway logged `unreadable answer` with `damaged data`, once. No answer was found wrong, but that history was not whole. A heavier flood did not repeat it, and a reading of the code found no cause. The line now names the call or the entry.

@@ -46,6 +46,7 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [rounds-and-wire-independent-check.md](rounds-and-wire-independent-check.md) | an independent check of overlapping rounds, and of HTTP/2 in a flood |
 | [old-bugs-scripts.md](old-bugs-scripts.md), [old-bugs-scripts.patch](old-bugs-scripts.patch) | the 149 scripts of earlier releases' bugs, run again, and three that were restaged |
 | [crowd.patch](crowd.patch) | a load by net/http that dials whenever no connection is idle, for [new connections](../decisions/new-connections.md) |
+| [refusals-by-answers.patch](refusals-by-answers.patch) | held refusals that go at the pace of the answers, which [lost](../decisions/flood.md#measured-again) |
 | [runs-of-0.4.0.md](runs-of-0.4.0.md) | every run behind the manual's figures for 0.4.0, and a write's stages beside their limit |
 | [figures-during-0.4.0.md](figures-during-0.4.0.md) | the figures that the manual had before the final runs of 0.4.0 |
 | [closing-check-as-a-user.md](closing-check-as-a-user.md) | programs of 0.3.0, earlier releases' data, and the new pages, tried as a user would |
