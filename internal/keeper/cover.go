@@ -123,6 +123,8 @@ func (k *Keeper) alive() *mail.Alive {
 			a.Launchers = a.Launchers[:sample]
 		}
 	}
+	heavy := k.heavyLaunchers(nil)
+	a.Heavy = heavy[:min(len(heavy), maxHeavy)]
 	a.Asking = c.asking && len(a.Shards)+len(a.Launchers) > 0
 	a.Urgent = a.Asking && c.urgent
 	if a.Unheard = k.unheardSlots(); a.Unheard != nil {

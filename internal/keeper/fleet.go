@@ -117,7 +117,7 @@ func deleted[T comparable](list []T, item T) []T {
 }
 
 // choose returns the launcher for a slot's next worker, or nil if none is open: the best
-// ranked of a shortlist.
+// ranked of a shortlist, or of all if the worker is large.
 func (k *Keeper) choose(s *slot) (best *launcherState) {
 	var bestRank rank
 	open, peers, home := k.fleet.open, s.peerLaunchers(), k.homeZone(s)
@@ -125,11 +125,17 @@ func (k *Keeper) choose(s *slot) (best *launcherState) {
 	if k.hemmedIn() {
 		open = slices.DeleteFunc(slices.Clone(open), func(at *launcherState) bool { return at.Host == k.opt.Host })
 	}
-	for i := range min(len(open), shortlist) {
-		if len(open) > shortlist {
+	var heavy map[string]int
+	compared := min(len(open), shortlist)
+	if s.crew.isHeavy() {
+		open, heavy = k.fromSeat(s, open), k.heavyBeside(s)
+		compared = len(open)
+	}
+	for i := range compared {
+		if compared < len(open) {
 			i = k.loop.Rand().IntN(len(open))
 		}
-		r := k.rank(s, open[i], peers, home)
+		r := k.rank(s, open[i], peers, home, heavy)
 		if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
 			best, bestRank = open[i], r
 		}
@@ -175,13 +181,13 @@ func (s *slot) nextLauncher() *launcherState {
 }
 
 // A rank is what counts against a launcher, the weightiest first.
-type rank [9]int
+type rank [10]int
 
 // rank weighs a launcher for a slot, given where its peers are. One that owes an answer would probably
 // let the launch time out. A host that has lately failed is worse than any crowding, and a mere doubt is better.
 // A worker runs in the zone of its shard, so that a lost zone takes the workers and the records of the same nodes, which are a
 // minority. Failing that, a crew is spread evenly over the zones.
-func (k *Keeper) rank(s *slot, at *launcherState, peers []*launcherState, home string) rank {
+func (k *Keeper) rank(s *slot, at *launcherState, peers []*launcherState, home string, heavy map[string]int) rank {
 	var noProbe, owes, unheard, abroad, sameZone, sameHost, doubtful int
 	if at.Host == k.opt.Host && k.alone() {
 		noProbe = 1
@@ -207,7 +213,7 @@ func (k *Keeper) rank(s *slot, at *launcherState, peers []*launcherState, home s
 	if trouble > linkInDoubt/2 {
 		doubtful = 1
 	}
-	return rank{noProbe, owes, unheard, int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, at.load()}
+	return rank{noProbe, owes, unheard, int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, heavy[at.Name], at.load()}
 }
 
 // mailInDoubt ranks a launcher by what is known of its host's mail. Each host without any costs a launch's timeout, and a crew

@@ -29,6 +29,7 @@ const (
 type membership struct {
 	keepers map[string]time.Duration // when each was last heard
 	clocks  map[string]int64         // the offsets of the others': see reckoning
+	heavy   map[string][]string      // the launchers of the others' large workers
 	shared  []string                 // those that the buckets were last shared among
 	buckets [group.Buckets]crewBucket
 
@@ -52,6 +53,7 @@ type crewBucket struct {
 
 func (k *Keeper) startMembership() {
 	k.membership.keepers, k.membership.clocks = map[string]time.Duration{}, map[string]int64{}
+	k.membership.heavy = map[string][]string{}
 	k.membership.ticked, k.membership.resumed = k.loop.Now(), k.loop.Now()
 	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: mail.AllKeepers})
 	k.tick()
@@ -72,6 +74,7 @@ func (k *Keeper) tick() {
 			return name != k.opt.Name && k.loop.Now()-max(heard, m.since) > aliveFor
 		})
 		maps.DeleteFunc(m.clocks, func(name string, _ int64) bool { return m.keepers[name] == 0 })
+		maps.DeleteFunc(m.heavy, func(name string, _ []string) bool { return m.keepers[name] == 0 })
 		k.share()
 		k.checkHearing()
 		k.checkSleep()
@@ -172,6 +175,7 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 	m.keepers[name] = k.loop.Now()
 	switch {
 	case name != k.opt.Name:
+		m.heavy[name] = a.Heavy
 		if a.Clock != 0 {
 			m.clocks[name] = a.Clock - k.loop.Now().Milliseconds()
 		}

@@ -188,3 +188,4 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [fewer-crews.md](fewer-crews.md) | six crews at most for the launchers' sake, and what that gains on 66 machines |
 | [a-zone-that-returns.md](a-zone-that-returns.md) | rejoins take turns, and a candidate says that it stands; why not fewer store calls |
 | [one-budget.md](one-budget.md) | a late answer brings no connection, repeat or further round; polite clients, and the slack |
+| [spreading-large-workers.md](spreading-large-workers.md) | keepers tell each other where their large workers are, and begin from seats |
