@@ -53,8 +53,9 @@ type conn struct {
 	heardAt time.Duration
 
 	pages   pageLine
-	unsent  []byte // held against the budget
-	cut     bool   // unsent is the end of a buffer that may be far larger
+	unsent  []byte  // held against the budget
+	cut     bool    // unsent is the end of a buffer that may be far larger
+	large   *[]byte // that buffer, if makeRoom has given it
 	movedAt time.Duration
 }
 
@@ -211,6 +212,7 @@ func (l *loop) answer(c *conn, a *wire.Answer) {
 	if l.disk != nil {
 		a.Room = l.disk.Room()
 	}
+	c.makeRoom(a.Page)
 	c.unsent = a.Append(c.unsent)
 	l.budget.force(len(c.unsent) - before)
 }
@@ -252,5 +254,8 @@ func (l *loop) keepBuffer(c *conn) {
 	if !c.cut && cap(c.unsent) <= maxKept && len(l.buffers) < maxBuffers {
 		l.buffers = append(l.buffers, c.unsent[:0])
 	}
-	c.unsent, c.cut = nil, false
+	if c.large != nil {
+		largeBuffers.Put(c.large)
+	}
+	c.unsent, c.cut, c.large = nil, false, nil
 }

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
@@ -68,4 +70,23 @@ func (c *call) pageRead(now time.Duration) {
 func (c *call) weigh(bytes int) {
 	c.conn.pages.ahead += bytes - c.weight
 	c.weight = bytes
+}
+
+// largeBuffers holds write buffers for long lines of pages, until the collector finds them unused.
+var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// makeRoom has a page fit behind the connection's unsent bytes. Those are taken from the front, so a buffer that only
+// grew would be copied again and again: after a restart that was most of what a shard's loop did, and of its garbage.
+func (c *conn) makeRoom(p store.Page) {
+	need := len(c.unsent) + p.Size() + (len(p.Items)+8)*binary.MaxVarintLen64
+	if len(p.Items) == 0 || need <= max(cap(c.unsent), maxKept) {
+		return
+	}
+	if c.large == nil {
+		c.large = largeBuffers.Get().(*[]byte)
+	}
+	if cap(*c.large) < 2*need { // so that each byte is moved once at most
+		*c.large = make([]byte, 0, 3*need)
+	}
+	c.unsent, c.cut = append((*c.large)[:0], c.unsent...), true
 }

@@ -87,3 +87,26 @@ func TestReadsThatNobodyAwaitsAreNotCarriedOut(t *testing.T) {
 		}
 	}
 }
+
+// Bug BJ1. The loop copied the line of answers into a larger buffer every few pages.
+func TestALongLineOfPagesLeavesFromFewBuffers(t *testing.T) {
+	var c conn
+	page := store.Page{Boot: 1, Items: []store.Item{{Key: []byte("key"), Value: make([]byte, 100<<10)}}}
+	var sent, got bytes.Buffer
+	buffers := map[*byte]int{}
+	for i := range 400 {
+		page.Items[0].Value[0] = byte(i)
+		a := wire.Answer{Number: uint64(i + 1), Page: page}
+		sent.Write(a.Append(nil))
+		c.makeRoom(page)
+		c.unsent = a.Append(c.unsent)
+		buffers[&c.unsent[:cap(c.unsent)][cap(c.unsent)-1]]++
+		if len(c.unsent) > maxAhead {
+			got.Write(c.unsent[:quantum])
+			c.unsent = c.unsent[quantum:]
+		}
+	}
+	if got.Write(c.unsent); !bytes.Equal(got.Bytes(), sent.Bytes()) || len(buffers) > 8 {
+		t.Errorf("%d bytes of %d have left, from %d buffers", got.Len(), sent.Len(), len(buffers))
+	}
+}
