@@ -466,14 +466,19 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 }
 
 func (c *Client) recallWhileSlow(ctx context.Context) {
+	var silence error // of the copies; those who wait are told that the catalog is silent
 	wait := func() time.Duration {
-		if c.lastRecalled() == 0 {
-			return fallbackAfter / 5 // after a restart of everything, no route serves until its keeper and its gateway have a list
+		// After a restart of everything, no route serves until its keeper and its gateway have a list.
+		switch {
+		case c.lastRecalled() != 0:
+			return fallbackAfter
+		case silence != nil:
+			return fallbackAfter / 20
 		}
-		return fallbackAfter
+		return fallbackAfter / 5
 	}
 	for task.Sleep(ctx, wait()) {
-		c.recall(ctx, c.lastRecalled()) // those who wait are told that the catalog is silent
+		silence = c.recall(ctx, c.lastRecalled())
 	}
 }
 

@@ -84,7 +84,7 @@ func (c *Copies) readAll(ctx context.Context, since Revision, enough int) (resul
 	task.Run(ctx, func(ctx context.Context, _ *task.Pool) {
 		found := make([]shardCopy, c.shards.Count())
 		var most, all task.Signal
-		answered, ended := 0, 0
+		answered, ended, patience := 0, 0, stragglerWait
 		for shard := range found {
 			found[shard] = shardCopy{shard: shard, err: fmt.Errorf("store-%d: %w", shard, context.DeadlineExceeded)}
 			defer task.Beside(ctx, func(ctx context.Context) {
@@ -101,12 +101,13 @@ func (c *Copies) readAll(ctx context.Context, since Revision, enough int) (resul
 					most.Send()
 				}
 				for enough < len(found) && found[shard].err != nil && !errors.Is(found[shard].err, store.ErrGone) && task.Sleep(ctx, probeEvery) && answered < enough {
+					patience = 0 // those that are silent have been so since before that shard listened
 					read()
 				}
 			})()
 		}
 		if len(found) > 0 && most.Wait(ctx, task.Forever) {
-			all.Wait(ctx, stragglerWait)
+			all.Wait(ctx, patience)
 		}
 		results = slices.DeleteFunc(slices.Clone(found), func(r shardCopy) bool { return errors.Is(r.err, store.ErrGone) })
 	})
