@@ -102,6 +102,18 @@ func (m *member) prepareToLead() {
 	a.wake()
 }
 
+// standAgain is asked when the node has stepped down, and reports whether its state stays, as one that was opened for a campaign.
+// A rejoin ends the term of every group on a shard, and as a rule the same nodes are elected. All their replays would come at once.
+func (a *applier) standAgain() bool {
+	committed := a.state.LogIndex() <= a.replica.Commit && len(a.uncommitted)+len(a.roots) == 0 && a.state.Next() == 0
+	if !committed || a.state.Busy() || a.broken || a.election.standsLast || a.retiring || a.replica.Leader != 0 {
+		return false
+	}
+	a.reached("a leader that steps down keeps its state")
+	a.askedAt, a.standing, a.answered, a.bytesRead = a.now(), true, false, a.meter.BytesRead
+	return true
+}
+
 // tailSpan returns for how long the log after the snapshot has been growing, up to a limit.
 //
 // A worker's replays go in that order. Each takes time in proportion to its commands, and holds up calls at the
@@ -157,7 +169,9 @@ func (a *applier) resume() {
 func (a *applier) spent(since time.Duration) {
 	nodes := a.cfg.Siblings()
 	a.uncovered += a.job.Loop.Worked() - since
-	slow := a.uncovered >= min(maxReplay, workerReplay*time.Duration(a.cfg.Group.Size())/time.Duration(nodes))
+	// A shard's restart ends every term, and as a rule the same leaders replay. That may be far more than an even share.
+	even := workerReplay * time.Duration(a.cfg.Group.Size()) / time.Duration(nodes)
+	slow := a.uncovered >= min(maxReplay, even, workerReplay/time.Duration(max(a.cfg.Shared.leading, 1)))
 	long := a.log.Tail() >= min(WorkerTail, a.job.Scheduler.Carries(workerReload))/nodes && !a.state.Busy() && len(a.roots) == 0
 	heavy := a.state.ReplayBytes() >= workerFetch/nodes*a.cfg.Group.Size()
 	if slow || long || heavy {

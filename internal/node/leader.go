@@ -130,6 +130,7 @@ func (m *member) becomeLeader() {
 		l.logTick()
 	}
 	m.addLoad(m.demand)
+	m.cfg.Shared.leading++
 	m.job.Logger.Debug("leading", "term", l.term)
 	if m.cfg.Trace != nil {
 		m.cfg.Trace.Led(m.who(), l.term)
@@ -137,7 +138,7 @@ func (m *member) becomeLeader() {
 }
 
 // stepDown leaves what waits unanswered: a write's fate is now up to the next
-// leader, and its group client asks that one. The state goes too, since it may hold
+// leader, and its group client asks that one. The state goes too, if it may hold
 // entries that will never be committed.
 func (m *member) stepDown() {
 	l := m.leader
@@ -149,12 +150,16 @@ func (m *member) stepDown() {
 	l.job.Loop.Close()
 	m.leader = nil
 	m.addLoad(-m.demand)
+	m.cfg.Shared.leading--
 	//guard:leader-that-steps-down-sends-no-answer-without-its-quotation insert for _, w := range l.awaitingQuote { m.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome}) }
 	for _, groupClient := range l.requests.groupClients() { // whatever stage they have reached
 		m.notifyWhenLeaderKnown(groupClient)
 	}
 	for _, w := range l.tail.watches {
 		m.notifyWhenLeaderKnown(w.GroupClient)
+	}
+	if m.applier.standAgain() {
+		return
 	}
 	//guard:deposed-leader-drops-its-state m.closeApplier() => m.applier.uncommitted, m.applier.roots, m.applier.askedAt = nil, nil, m.now()+20*time.Second
 	m.closeApplier()

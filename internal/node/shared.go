@@ -18,6 +18,7 @@ type Shared struct {
 	state    rsm.Shared
 	spare    []*execution // whose entries have been committed
 	crews    map[group.Crew]*recipients
+	leading  int // how many of them do
 	// replayingUntil is when the replays that calls wait for will have ended, unless one goes on.
 	replayingUntil time.Duration
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // restartEverything returns how long after its new keeper started the last route of a cluster with a real
@@ -88,4 +89,36 @@ func TestRoutesOnWholeDisksRestartBesideTheCatalog(t *testing.T) {
 	if slices.Sort(times); times[len(times)/2] > 2800*ms {
 		t.Errorf("restarts took %v", times)
 	}
+}
+
+// A tallied ledger counts the commands that it runs.
+type tallied struct {
+	ledger.Ledger
+	runs *int
+}
+
+func (m tallied) Apply(tx state.Tx, command []byte) []byte {
+	*m.runs++
+	return m.Ledger.Apply(tx, command)
+}
+
+// Bug BA1. A shard's restart had every leader run its log again, which for a slow machine took seconds.
+func TestALeaderThatIsElectedAgainAfterARejoinReplaysNothing(t *testing.T) {
+	play(t, func(s *stage) {
+		var runs int
+		s.program = programOf(tallied{runs: &runs})
+		s.replace(s.current[A:]...)
+		s.openSailing()
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		term := s.term(A)
+		s.restart(E)
+		s.must("E rejoins", func() bool { return s.term(A) > term && s.trusted(E)() })
+		runs = 0
+		held := s.ask(0, "s1", hold)
+		s.campaign(s.current[A], held)
+		s.must("another is held", held)
+		if runs != 1 {
+			t.Errorf("%d commands were run for one hold", runs)
+		}
+	})
 }
