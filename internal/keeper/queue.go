@@ -215,12 +215,13 @@ func (q *queue) bringForward(c *crew) {
 // a little for the deaths to stop, and for those that are needed to be accepted.
 //
 // While starts share the cores, a worker that may only be paused is given until the quorums have started.
+// So is each of a crowd of them, whose successors would take the cores just as those quorums elect.
 func (k *Keeper) heldUntil(s *slot) time.Duration {
 	latest := s.launch.wanted + 2*health.Doubt
 	switch {
 	case s.launch.pressing():
 		return 0
-	case k.queue.awaited > 0 && k.mayWake(s) && k.slowsOthers(s):
+	case (k.queue.awaited > 0 || k.queue.ready[plan.Vacancy].Len() > leastWindow) && k.mayWake(s) && k.slowsOthers(s):
 		return s.launch.wanted + health.Absence + k.allowance()
 	case k.queue.pressing > 0:
 		return latest

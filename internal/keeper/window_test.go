@@ -245,3 +245,15 @@ func TestNoSuccessorWaitsForAQuorumWhoseLaunchesKeepFailing(t *testing.T) {
 	w.until("a worker is given up", 5*time.Second, func() bool { return k.totals.Silent > 0 })
 	w.until("its successor is launched", health.Doubt, k.crews[other.Crew].slots[1].launching)
 }
+
+// Bug O7. Every crew has its quorum, and the workers may only be paused.
+func TestACrowdOfSilentWorkersIsGivenTimeToWake(t *testing.T) {
+	w := newWorld(t, 100, 1, 10)
+	k := w.steady()
+	w.each(func(f *fakeWorker) { f.paused = f.Slot.Node == 2 })
+	w.until("they are given up", 5*time.Second, func() bool { return k.totals.Silent >= 100 })
+	if w.run(time.Second); len(w.launches) > 50 {
+		t.Errorf("%d have been replaced", len(w.launches))
+	}
+	w.until("they are replaced", health.Absence, func() bool { return len(w.launches) >= 100 })
+}

@@ -13,6 +13,9 @@
 
 **What failed.** Taking off twice the crew's longest lateness left 6 sets of 40. A survey's timer is set as its worker wakes, so it sees at most half of a stop.
 
+The keeper's fix made `TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers` worse, since the absent catalog had held its spares back too. In 200 seeds the last route's median went from 3.8 to 4.1 s, and the longest from 5.2 to 6.5.
+So the successors of over 16 silent workers now wait those 2.2 s in any case, unless a quorum needs them. That gives 3.95 and 5.2 s.
+
 **Cost.** A pulse has one more number. Where a crew's timers run 2 ms late, a machine's network must be 12 ms slower than before to be avoided. In a storm, spares no longer wait for quorums' second launches.
 
 **Tests.** `sim.TestACallThatHangsNeverHoldsUpAnother`, `keeper.TestNoSuccessorWaitsForAQuorumWhoseLaunchesKeepFailing`, `sim.TestAWorkerThatStuttersOutOfStepIsNoSlowerThanItsCrew` and `crew.TestAVerdictGoesByWhatTheSurveyHasShown`.
@@ -28,3 +31,10 @@
 
 **Two tests staged no fault at all.** `TestAReplayWhoseLeaderIsKilledIsInTime` and `TestAReplayWhoseDiskFillsIsInTime` struck after 3 s, and the replay had become quicker than that.
 They now strike after 2 s, count the seeds in which they did, and pass with each of twelve sets.
+
+## Still open to luck
+
+| test | fails with | cause |
+|---|--:|---|
+| `TestACrewIsMovedInTimeAcrossARestartOfAShard` | 2 sets of 31 | What is left of [L72](l72-moves-wait-in-turn.md): the leader learns of its shard's restart just before its entry would commit, and an election follows. It is one seed in 3,000, and the test runs 200. |
+| `TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers` | 2 of 16, before the last fix above | What is left of [O7](o7-restart-of-a-busy-machine.md): all 100 workers are replaced on a full processor. |
