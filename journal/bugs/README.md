@@ -945,3 +945,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BJ2](bj2-a-zones-return-stopped-routes.md) A zone that left or returned stopped routes for seconds
 - [BJ4](bj4-slow-votes-spoiled-elections.md) Slow votes spoiled elections
 - [CE5](ce5-a-false-alarm-of-a-reverted-volume.md) A shard logs that its volume has been reverted, and it has not
+- [BJ1](bj1-a-power-cut-at-the-peak.md) After a power cut at the peak, routes took 8 to 9 s (fixed in part)
+- [BA1](ba1-a-shards-restart-stopped-slow-routes.md) One shard's restart stopped the routes of a slow state machine
+- [BH3, K250](bh3-late-beside-dead-machines.md) A restart beside dead machines is late (open)

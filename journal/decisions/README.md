@@ -189,3 +189,4 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [a-zone-that-returns.md](a-zone-that-returns.md) | rejoins take turns, and a candidate says that it stands; why not fewer store calls |
 | [one-budget.md](one-budget.md) | a late answer brings no connection, repeat or further round; polite clients, and the slack |
 | [spreading-large-workers.md](spreading-large-workers.md) | keepers tell each other where their large workers are, and begin from seats |
+| [a-restart-in-series.md](a-restart-in-series.md) | where a power cut of 66 machines spends its time; a new keeper does not stand back; why the slowest worker still decides |
