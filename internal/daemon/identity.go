@@ -223,7 +223,7 @@ func (m *machine) identifyTable(ctx context.Context) error {
 }
 
 // newMember returns this machine's part in agreeing on the cluster and its instance.
-func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *instance.Member {
+func (m *machine) newMember(control, polite, tokenless *httpjson.Client, on Events) *instance.Member {
 	self, cache, at := m.self, m.cache, (&ports{basePort: m.ports.basePort}).of
 	var member *instance.Member
 	m.restorer = m.newRestorer()
@@ -232,7 +232,7 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	memos := &memoWriter{dir: m.Data, at: at}
 	m.memos = memos
 	cfg := instance.Config{
-		Self: self, List: cache.Get().List, Control: control, Tokenless: tokenless, Key: m.links.control.Token, Last: m.lastInstance,
+		Self: self, List: cache.Get().List, Control: control, Polite: polite, Tokenless: tokenless, Key: m.links.control.Token, Last: m.lastInstance,
 		OriginControls: m.originControls(card, at(self, 0)), OriginUnplaced: card.OriginUnplaced, Trace: m.tracer(card.OriginLandmarks), Restoring: m.restorer.isBusy,
 		Draw: func(l members.List) topology.Topology {
 			t := topology.Of(cache.Get().Edits.On(l), self)

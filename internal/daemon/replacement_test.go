@@ -39,7 +39,7 @@ func TestAReplacementWithAnotherKindOfStoreDoesNotJoin(t *testing.T) {
 			m := &machine{Settings: Settings{Data: t.TempDir(), Stores: []string{store}, File: "cluster.toml"}, self: self.Host, cluster: cluster, ports: at, packed: new(atomic.Bool)}
 			m.folder = golden.Must(datadir.Lock(m.Data))
 			m.cache = membership.NewStore(m.folder, membership.Cache{Self: self, List: list, File: specs})
-			member, mux := m.newMember(control, control, Events{}), http.NewServeMux()
+			member, mux := m.newMember(control, control, control, Events{}), http.NewServeMux()
 			member.Handle(mux)
 			var serving sync.WaitGroup
 			serving.Go(func() { httpjson.ServeFleet(t.Context(), own.Address, auth.Security{}, mux) })

@@ -138,7 +138,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	// The control port outlasts instances, since it is how the next one is found.
 	polite := control.Polite()
 	defer polite.Close()
-	member := m.newMember(polite, tokenless, on)
+	member := m.newMember(control, polite, tokenless, on)
 	var api switchable
 	if m.awaitsFoundingInPlace() { // a seed that has joined, and has lost its folder, needs the list for that
 		early := http.NewServeMux()

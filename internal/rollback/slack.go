@@ -143,8 +143,10 @@ func (a *Asker) lastingChief(now time.Duration) *peer {
 		silences = append(silences, o.sinceDatagram(now))
 	}
 	slices.Sort(silences)
+	// Beyond maxWait hardly any census is in time, and the chief that takes them is the most starved of all.
+	patience := 2*min(silences[len(silences)/2], Remembered) + Longest + 16*max(a.slack-maxWait, 0)
 	for _, o := range a.chiefs {
-		if o.sinceDatagram(now) < 2*min(silences[len(silences)/2], Remembered)+Longest && !o.stutters(now) {
+		if o.sinceDatagram(now) < patience && !o.stutters(now) {
 			return o
 		}
 	}

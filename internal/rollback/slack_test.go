@@ -130,3 +130,14 @@ func TestOnlyAnOverloadBringsSlack(t *testing.T) {
 		}
 	}
 }
+
+// Bug QO4.
+func TestShardsKeepAChiefThatIsTheMostStarvedOfAll(t *testing.T) {
+	w, _ := busyShards(t, 40, 1)
+	w.delayAll(3 * Late)
+	w.pass(Remembered / 2)
+	w.chief().delay = 5 * Longest
+	if _, chiefs := w.traffic(Remembered); chiefs != 1 {
+		t.Errorf("%d chiefs are asked", chiefs)
+	}
+}

@@ -28,7 +28,7 @@ Each of these did more when answers were late:
 ## Choice
 
 **Calls clock themselves.** One whose time is up keeps its connection for ten seconds, and its answer is read. Idle connections are passed over while it lingers, and dropped only if it never ends.
-Routine callers, to whom silence is a safe answer, use a *polite* client, which sends nothing to a server that owes it an answer. Those are the time checks, the list of machines and the fetches of counts. They need no sentinel.
+Routine callers, to whom silence is a safe answer, use a *polite* client, which sends nothing to a server that owes it an answer. Those are the time checks, the fetches of counts, and the polls of machines that are no seeds. They need no sentinel.
 The witnesses' own calls keep theirs, since a machine that is resumed from a snapshot must find out at once that a connection is stale.
 
 **Datagrams share one slack,** which each shard takes from the median chief's answers to its looks. Petitions carry it to the chief, and that passes the median on to its relays. It spaces every kind of round, and the counts.

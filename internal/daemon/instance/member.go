@@ -47,6 +47,8 @@ type Config struct {
 	List    members.List // that it starts by
 	State   State        // with no instance
 	Control *httpjson.Client
+	// Polite, unless it is nil, takes its place in the polls of a machine that is no seed. Those are many, and decide nothing for others.
+	Polite *httpjson.Client
 	// Tokenless is Control without its token, and Key is that token.
 	Tokenless *httpjson.Client
 	Key       string
@@ -532,6 +534,10 @@ func (m *Member) ask(ctx context.Context, seed topology.Machine, v view) (a answ
 	q.Cluster, q.Joined = own.Cluster, own.Instance != ""
 	ctx, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
-	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, q, &a)
+	client := m.cfg.Control
+	if self, _ := v.List.Machine(m.cfg.Self); m.cfg.Polite != nil && !v.List.IsSeed(self) {
+		client = m.cfg.Polite
+	}
+	err = client.Do(ctx, http.MethodPost, seed.Control, statePath, q, &a)
 	return a, err
 }
