@@ -21,7 +21,7 @@ None that stopped served again before it was ended, up to 45 s later. The runs t
 
 **Second fix.** Late calls keep their connections, routine callers wait for them, and one slack spaces every round: [the journal](../decisions/one-budget.md) has the counts, the runs and the price.
 
-**Still open.** After such a burst the slowest route may take over 5 s. When the host itself is slow, the start takes over a minute. No test shows that, since it is the processors' time.
+**Still open.** After a burst of writes every route serves in about a second. After the busy loops it took 5.5, 8.2 and 13.7 s, and twice over 30 s while the host itself was slow. A start takes 35 to 60 s. No test shows that, since it is the processors' time.
 
 **Tried first.** The same command ran for 15 s, with up to four builds side by side on four cores each, which it keeps full. These are write p50s in ms, all invalid. The row in bold was kept until the cause was found.
 

@@ -44,7 +44,11 @@ The cluster had 50 routes at 20 writes a second. A burst was 15 s of 60 busy loo
 | connections mended | never, in 45 s, twice | | | |
 | a slack by the median of the whole circle, up to 400 ms | 23; 90; once never | over 30, twice | | |
 | a slack by the median chief, up to 1 s | 44; 78; once never, in 100 s | 7.0; over 30 | 0.7 | 9.4 |
-| **that, kept while late chiefs drop their questions** | 35 | 5.5, 8.2 | | |
+| that, kept while late chiefs drop their questions | 35; 59 | 5.5, 8.2; over 30 | | |
+| **that, with up to 10 s of patience for the chief** | 35 | 13.7, over 30 | 1.3 | |
+
+The quick recoveries came while the host was quicker. In the slow ones some routes had begun to write after 25 s.
+With 96 machines and both bursts, the old build took 7.4 s. An early trial, whose slack was stuck at its most by mistake, took 4.7 and 0.9 s on a quiet host.
 
 ## The price
 
@@ -57,4 +61,5 @@ A dead server behind a proxy is left by a polite client after 10 s, and by a sen
 - **The median machine** shows no overload, as [the last try](pacing-censuses.md) had found. Unanswered questions count only once late answers have begun a slack, or a firewall would pass for an overload.
 - **One processor for each `up`** gained nothing: 0.90 cores for 11,700 datagrams a second, and 0.98 for 13,600.
 - **An idle `up` costs what it did,** about 14 ms a second among 64 or 96 machines. Most of that is censuses, since idle workers call their shards. Every process also reads `/proc` each second, for the NATS server's package.
+- **In the slow recoveries** the witnesses ask 3,000 to 7,000 questions a second. The gateways send 3,000 letters for 20 writes, launchers ask the time 250 times, and keepers distrust launchers that take 500 ms.
 - **Not built.** Counts by datagram, which would save 540 calls a second among 32 shards. One canvass for many shards: canvasses are most of what is left in an overload.
