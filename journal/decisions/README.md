@@ -190,3 +190,4 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [one-budget.md](one-budget.md) | a late answer brings no connection, repeat or further round; polite clients, and the slack |
 | [spreading-large-workers.md](spreading-large-workers.md) | keepers tell each other where their large workers are, and begin from seats |
 | [a-restart-in-series.md](a-restart-in-series.md) | where a power cut of 66 machines spends its time; a new keeper does not stand back; why the slowest worker still decides |
+| [quicker-letters.md](quicker-letters.md) | quicker mail, commits and rides, and two crews: what each gains at the peak and on a real day, and why none is taken |
