@@ -69,7 +69,7 @@ So the host decides more than any change does. On a quiet one, the unchanged tur
 | N, C, L | 4 | 3 | 1 |
 
 All decided about as many writes. Two pairs on one core of a shared machine, with N, C, L and a grid of 1.05 ms, decided 3,253 and 2,503 a second, for 4,976 and 4,324.
-**These are few runs, and we did not find the cause.** The long waits may be a fault that unchanged code has too, more rarely. N was not flooded by itself. But every comparison so far points the same way, and a cliff costs seconds.
+**These are few runs, and we did not find the cause.** The long waits may be a fault that unchanged code has too, more rarely. N was not flooded by itself. The last attempt's runs side by side showed no harm. But a cliff costs seconds, so a millisecond is still not worth the doubt.
 
 Three whole pairs of a real day and of 60,000 writes a second rank nothing, since their host took from 0 to 12 cores.
 

@@ -33,7 +33,7 @@ What the processes did as it is, in % of one core, by `/proc`. Each cell has fiv
 
 For the rest a loop naps until its next turn, and a shard waits for its disk. The one disk took 11,300 writes, 4,100 flushes and 188 MB a second, and was in use for 70% of the time.
 
-- **The disk costs 3 ms at p50, and 5.6 at p99.** In memory the target of 28 is met. The cost is in the ordinary write and in every stretch, so it is that of the two syncs in turn. Pacing checkpoints, which come every 11 s, could not remove it, and was not built.
+- **The disk costs 3 ms at p50, and 5.6 at p99.** In memory the target of 28 is met. The cost is in the ordinary write and in every stretch, so we take it for the two syncs in turn. These runs did not time them. Pacing checkpoints and tables was not built, since [long syncs met only 1% of the slowest writes](../decisions/what-ages.md#the-200-mb-a-second).
 - **A shard's loop has no time to spare, though 14 cores are idle.** In another run, each thread that carried it waited 85 µs for a core at each wake-up, or three quarters as long as it ran. We take that for the VM's cost of waking an idle core. A sync sleeps two or three times.
 - **The slowest 1% are slower in every stage,** and by most between entry and commit. The two worst stretches, of 38 and 42, were bursts.
 - **The slowest 0.1% also meet a change of leader.** With none they waited in the store, which was not traced.
