@@ -176,8 +176,12 @@ Nothing in this section changed the code. All ran on six cores of a busy VM, wit
 **The share depends on the climb, and on the VM.** Two runs of `flood` decided 119% and 125% of their mosts, which were only 9,010 and 10,882. In the longer one, the rate rose from 11,300 in the first 5 s to 15,400 after 20 s.
 So it decided 88% of the best that it showed, and a short flood does worse. Why it rises was not traced. In a profile, reading and shedding the refused took about 6% of the cluster's cores, before their answers.
 
-**Neither run counted as normal again.** After the longer one, write p99 was about 70 ms for the usual 40 to 56. It had 70 handovers in the flood and 37 after it, and the shorter had 18 after it. We still suspect the crews' surveys.
+**Neither run counted as normal again.** After the longer one, write p99 was about 70 ms for the usual 40 to 56. It had 70 handovers in the flood and 37 after it, and the shorter had 18 after it.
 A 429 took up to 7.8 s at p99, as its client saw it. In a run whose host took 4.5 cores, the generator was seconds late, its connections timed out, and the cluster did not catch up.
+
+**With the machine busier, the goal was missed.** A run of 30 s decided 83% of 10,735, with 152 handovers, and was normal after 2 s, though against a p99 of 424 ms.
+Then no worker was let count as unfit. That run had no handover in the flood, and also decided 83%, of 9,484. It had 57 afterwards, probably for the balance, and never counted as normal. So the surveys seem to make a flood's handovers, but not its loss.
+A flood of 15 s in both versions of HTTP decided 110% of 7,754. It was invalid, since the generator ran out of HTTP/1.1 connections, and one route had a gap of 7.1 s.
 
 **G10 on real processes.** Customers come back 1.25 s after a 429, and never give up. Every shard was stopped.
 
