@@ -116,7 +116,7 @@ func (a *Asker) callUnheard(now time.Duration, c *openCanvass) (done bool) {
 	for ; c.passed < len(p.to); c.passed++ {
 		s := &p.to[c.passed]
 		//guard:canvass-calls-machine-that-gets-no-datagrams true
-		if s.ended || s.sinceDatagram(now) < Remembered || s.unreached && now-s.calledAt < Longest {
+		if s.ended || now-s.datagramAt < Remembered || s.unreached && now-s.calledAt < Longest {
 			continue
 		}
 		if now < c.turn {

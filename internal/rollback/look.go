@@ -179,7 +179,7 @@ func (a *Asker) chase(now time.Duration, o *peer) {
 	//guard:small-clusters-silent-machine-is-called false
 	silent := len(a.seats) == 0 && (o.failed || quiet >= Late)
 	//guard:machine-whose-datagrams-are-late-is-called false
-	if !p.to[o.place].called && !a.spares(now, o) && (o.calls > 0 || tries || silent) {
+	if !p.to[o.place].called && (o.calls > 0 || tries || silent) {
 		a.call(now, p, o.place)
 	}
 }

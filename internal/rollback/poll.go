@@ -206,7 +206,7 @@ func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 		}
 		tries := waited >= Prompt && s.isUnheard(now) && now-s.calledAt > Longest
 		//guard:census-calls-machine-that-gets-no-datagrams !s.called => false
-		if !s.called && !r.spares(now, s.peer) && (s.served > 0 && s.isUnheard(now) || tries) {
+		if !s.called && (s.served > 0 && s.isUnheard(now) || tries) {
 			r.call(now, p, i)
 		}
 		// No answer is overdue before a round trip, and later rounds take the place of the early tries, unless there is time for no others.

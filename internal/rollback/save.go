@@ -180,7 +180,7 @@ func (a *Asker) askToSave(now time.Duration, o *peer, q Question, late bool) {
 	}
 	q.Number, o.told, o.owed = a.saving.number+uint64(o.number), q.Standings[0].Mark.Step, o.owed+1
 	a.post.Send(o.Machine, &q, o.isUnheard(now))
-	if o.isUnheard(now) && !a.spares(now, o) && (o.served > 0 && !o.calling || late && o.owed > 1 && now-o.rungAt >= looks.patience) {
+	if o.isUnheard(now) && (o.served > 0 && !o.calling || late && o.owed > 1 && now-o.rungAt >= looks.patience) {
 		o.calling, o.called, o.rungAt = true, o.told, now
 		a.post.Call(o.Machine, q)
 	}

@@ -6,8 +6,8 @@ import (
 )
 
 // This file is what a large cluster does when most machines are late. They are then starved, and whatever
-// is asked of them makes that worse. So rounds are further apart, a machine has longer both before and
-// after it is asked again, and none is called whose datagrams are only late.
+// is asked of them makes that worse. So rounds are further apart, and a machine has longer both before and
+// after it is asked again. It is called as soon as ever, since its datagrams may have been blocked.
 
 const (
 	// maxSlack bounds the time between rounds, and maxWait that which a round adds. A petition must have time for a pause, a census and a repeat in that.
@@ -124,12 +124,6 @@ func (s slacks) median(now time.Duration) time.Duration {
 // sinceDatagram returns how long ago the machine last sent one, however late.
 func (o *peer) sinceDatagram(now time.Duration) time.Duration {
 	return now - max(o.datagramAt, o.lateDatagramAt)
-}
-
-// spares reports whether a call would only add to a machine's load.
-func (r *poller) spares(now time.Duration, o *peer) bool {
-	//guard:overload-spares-only-machines-that-datagrams-reach o.sinceDatagram(now) < Remembered => true
-	return r.slack > 0 && o.sinceDatagram(now) < Remembered
 }
 
 // lastingChief returns the first chief that is still there, if the overload is so deep that none is prompt. Otherwise it returns nil.

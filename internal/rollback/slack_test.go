@@ -24,7 +24,7 @@ func (w *world) work(d time.Duration) (questions, calls, chiefs int) {
 }
 
 // Bug QO4. Every shard has claims and votes waiting, as it has once its routes have lost their leaders.
-func TestLateAnswersBringFewQuestionsAndNoCalls(t *testing.T) {
+func TestLateAnswersBringFewQuestionsAndCalls(t *testing.T) {
 	t.Parallel()
 	const machines, shards, most = 100, 8, 2500
 	for _, delay := range []time.Duration{Late, 3 * Late, 2 * Longest} {
@@ -41,7 +41,12 @@ func TestLateAnswersBringFewQuestionsAndNoCalls(t *testing.T) {
 		w.delayAll(delay)
 		w.pass(8 * time.Second)
 		questions, calls, chiefs := w.work(4 * time.Second)
-		if t.Log(delay, questions, calls, chiefs); questions > most || calls > 0 || chiefs > 1 {
+		// A shard calls a machine of its circle once a second, and any other only if no datagram has come in time.
+		mostCalls := shards * len(w.asker.members)
+		if delay > Longest {
+			mostCalls = shards * machines
+		}
+		if t.Log(delay, questions, calls, chiefs); questions-calls > most || calls > mostCalls || chiefs > 1 {
 			t.Errorf("answers that take %v bring %d questions and %d calls a second, and %d chiefs", delay, questions, calls, chiefs)
 		}
 		w.delayAll(0)
@@ -92,6 +97,22 @@ func TestAnOverloadHidesNoMachineThatGetsNoDatagrams(t *testing.T) {
 	w.bystander().knowsBetter()
 	if w.pass(2 * Longest); w.asker.Fate() != Behind {
 		t.Error("it has not been heard")
+	}
+}
+
+// Bug DA2.
+func TestAnOverloadHidesNoMachineWhoseDatagramsHaveJustStopped(t *testing.T) {
+	for _, inCircle := range []bool{false, true} {
+		w := slackened(t, func(*world) {})
+		m := w.bystander()
+		if inCircle {
+			m = w.byHost[w.asker.members[len(w.asker.members)-1].Host]
+		}
+		m.deaf = true
+		m.knowsBetter()
+		if w.pass(3 * Longest); w.asker.Fate() != Behind {
+			t.Error("it has not been heard; in the circle:", inCircle)
+		}
 	}
 }
 

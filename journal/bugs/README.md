@@ -948,3 +948,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BJ1](bj1-a-power-cut-at-the-peak.md) After a power cut at the peak, routes took 8 to 9 s (fixed in part)
 - [BA1](ba1-a-shards-restart-stopped-slow-routes.md) One shard's restart stopped the routes of a slow state machine
 - [BH3, K250](bh3-late-beside-dead-machines.md) A restart beside dead machines is late (open)
+- [DA2](da2-an-overload-hid-a-machine-whose-datagrams-had-stopped.md) An overload hid a machine whose datagrams had just stopped

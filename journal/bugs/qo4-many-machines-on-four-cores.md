@@ -35,5 +35,5 @@ None that stopped served again before it was ended, up to 45 s later. The runs t
 | that, with a pause by the quickest section's time too | 799, stopped |
 | that, with petitions spread over the time that one takes | 709 and then stopped, 569 |
 
-**Tests.** `rollback.TestAnOverloadBringsFewerQuestionsAndEndsWithItsCause` and `TestShardsAskLessOfEveryKindInAnOverload`. For the second fix, `rollback.TestLateAnswersBringFewQuestionsAndNoCalls` counts 1,200 questions a second where there were 10,700 and 144 calls.
+**Tests.** `rollback.TestAnOverloadBringsFewerQuestionsAndEndsWithItsCause` and `TestShardsAskLessOfEveryKindInAnOverload`. For the second fix, `rollback.TestLateAnswersBringFewQuestionsAndCalls` counts 1,200 questions a second where there were 10,700 and 144 calls.
 Also [`httpjson`'s](../../internal/base/httpjson/late_test.go), `shard.TestACallerGoesOnWaitingOnlyForWitnessesThatAreSlow` and `natsbox.TestServersThatAreLateTogetherKeepTheirConnections`.

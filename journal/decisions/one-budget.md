@@ -53,7 +53,8 @@ With 96 machines and both bursts, the old build took 7.4 s. An early trial, whos
 ## The price
 
 `BenchmarkCensus/66` gives the same figures in all five of its networks, since none brings a slack. A network whose round trip is over 20 ms does.
-In an overload a write takes 0.3 to 1 s, counts and fetches are up to 2 s apart, and a machine whose datagrams have just been blocked is called after 10 s, where it was one.
+In an overload a write takes 0.3 to 1 s, and counts and fetches are up to 2 s apart.
+The runs above also spared late machines every call. That [gave up a protection](../bugs/da2-an-overload-hid-a-machine-whose-datagrams-had-stopped.md), and was taken out.
 A dead server behind a proxy is left by a polite client after 10 s, and by a sentinel or a mail line after 8 or 15 s if several are silent. It was 2 or 3 s.
 
 ## What failed, and what is left

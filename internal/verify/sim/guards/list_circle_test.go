@@ -190,7 +190,7 @@ var circleGuards = []guard{
 	},
 	{
 		name:    "late-answers-bring-fewer-questions",
-		test:    test{"internal/rollback", "TestLateAnswersBringFewQuestionsAndNoCalls"},
+		test:    test{"internal/rollback", "TestLateAnswersBringFewQuestionsAndCalls"},
 		symptom: `answers that take`,
 		speed:   true,
 	},
@@ -204,11 +204,6 @@ var circleGuards = []guard{
 		name:    "overload-gives-each-machine-its-time-after-repeat",
 		test:    test{"internal/rollback", "TestAnOverloadHidesNoMachineWhoseQuestionIsLost"},
 		symptom: `has passed without it`,
-	},
-	{
-		name:    "overload-spares-only-machines-that-datagrams-reach",
-		test:    test{"internal/rollback", "TestAnOverloadHidesNoMachineThatGetsNoDatagrams"},
-		symptom: `has not been heard`,
 	},
 	{
 		name:    "late-answer-costs-no-connection",
