@@ -20,6 +20,8 @@ The caller does not time such a read out while others are being answered, for up
 | Refuse the reads that do not fit | A record of several pages is read again from its start, and would seldom get them all. |
 | Have the keeper spare such a worker | The reads would go on timing out. |
 
+The same fault on real machines, twice more, was over within seconds of its end.
+
 **Cost.** A connection has at most 64 bulky reads in the store at once, and eight until the first has ended.
 
 **Tests.** `shard.TestALongLineOfReadsGetsThroughANarrowLink`, in which no record came before the fix; `shard.TestReadsThatNobodyAwaitsAreNotCarriedOut`; `remote.TestBulkyReadsWaitWhileOthersAreAnswered`.

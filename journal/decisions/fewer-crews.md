@@ -13,6 +13,6 @@ Both ran the peak on [the same 66 machines](../measurements/sixty-six-machines.m
 | the workers' cores; all of Mayfly's; the tunnels' | 14.9; 32.8; 26.8 | 10.2; 27.3; 22.6 |
 | the longest gap on a route, s | 1.0 | 2.1 |
 
-**The price is in the last row,** as far as one run of each can show it: a worker that dies takes 333 nodes with it, for 133.
+**The price is in the last row,** as far as one run of each can show it: a worker that dies takes 333 nodes with it, for 133. That was a wrong guess: the gaps came from launchers that ran two or three such workers, and went once those were [spread](spreading-large-workers.md).
 
 **A cluster that has more crews keeps them,** while it has the launchers. Records stay on their shards, so a merged crew's workers would each write to several, and the move would stop every route for a second or two.

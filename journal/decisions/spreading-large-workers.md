@@ -19,6 +19,8 @@ These are the large workers, of 30, that ran beside another on 39 launchers. It 
 | 2 alone | 0, 0 | 4.0, 4.0 |
 | both | 0, 0 | 0, 0 |
 
+On the real machines, it took write p99 from 315 and 212 ms to 150 and 163, and the longest gap from 1.8 s to 0.5: [the runs](../measurements/sixty-six-machines.md#what-each-change-gained).
+
 | option | why not |
 |---|---|
 | Seats alone, and a successor always beside its predecessor | It needs no letter, but each handover would fill that machine. |
