@@ -39,6 +39,7 @@ func (b bed) rejoinFirst(closed ...group.Node) (joined bool) {
 		giveUp := as[0].Loop.After(time.Minute, done)
 		rejoin.Start(rejoin.Config{
 			Record: as[0], Log: logs[0], Registry: allLive{}, Shelf: lsm.NewShelf(lsm.Config{Record: as[0]}, state.Root{}),
+			AwaitTurn: func(_ uint64, raise func()) { raise() },
 			AdvanceTerm: func(n group.Node, term uint64) {
 				if !slices.Contains(closed, n) && term > logs[n-1].Head().Term {
 					logs[n-1].SetVote(term, 0)

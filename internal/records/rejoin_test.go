@@ -65,6 +65,7 @@ func (b bed) rejoin() (trouble string) {
 			waiting++
 			rejoin.Start(rejoin.Config{
 				Record: a, Log: logs[i], Registry: allLive{}, Shelf: lsm.NewShelf(lsm.Config{Record: a}, state.Root{}),
+				AwaitTurn: func(_ uint64, raise func()) { raise() },
 				AdvanceTerm: func(n group.Node, term uint64) {
 					if term > logs[n-1].Head().Term {
 						logs[n-1].SetVote(term, 0)

@@ -949,3 +949,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BA1](ba1-a-shards-restart-stopped-slow-routes.md) One shard's restart stopped the routes of a slow state machine
 - [BH3, K250](bh3-late-beside-dead-machines.md) A restart beside dead machines is late (open)
 - [DA2](da2-an-overload-hid-a-machine-whose-datagrams-had-stopped.md) An overload hid a machine whose datagrams had just stopped
+- [CI2](ci2-a-late-beat-failed-another-request.md) A lock's late beat failed another request, in a test

@@ -93,8 +93,8 @@ func TestABucketThatFailsAtAnyRequestLeavesOnlyWholeBackups(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			b := newBucketBench(t)
-			b.at = changed(changed(b.at, impatient), tryOnce)
-			failing := changed(b.at, func(b *bucket) { b.lease = time.Second })
+			b.at = changed(b.at, impatient)
+			failing := changed(changed(b.at, tryOnce), func(b *bucket) { b.lease = time.Second })
 			b.add()
 			for at, met := int64(1), true; met; at++ {
 				when := fmt.Sprint("after request ", at)
