@@ -11,7 +11,7 @@ import (
 
 // RaiseTerms gives the records of some nodes the highest term of their group's, as the rejoins of the others
 // ask. It is no more than a worker that claims a record, stores a term and dies. claimed is told of each claim.
-// done is given the nodes for whose records that can be done. The others need a worker.
+// done is given all of the group's nodes for whose records that can be done. The others need a worker.
 func (p Provisioner) RaiseTerms(g group.Group, nodes []group.Node, claimed func(group.Node, store.Incarnation), done func(fit []group.Node)) {
 	p.Inspect(g, func(inv Inventory) {
 		var term uint64
@@ -20,12 +20,12 @@ func (p Provisioner) RaiseTerms(g group.Group, nodes []group.Node, claimed func(
 		}
 		isFit := func(v wal.View) bool { return !v.Lost() && !v.Closed() && v.Generation() == g.Generation() }
 		lacksTerm := func(v wal.View) bool { return isFit(v) && v.Term < term }
-		fit := slices.DeleteFunc(slices.Clone(nodes), func(n group.Node) bool {
+		fit := slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool {
 			return inv.Records[n-1].Condition != Intact || !isFit(inv.Records[n-1].View)
 		})
 		sideBySide(p.Loop, fit, func(n group.Node, done func(error)) {
 			seen := inv.Records[n-1]
-			if !lacksTerm(seen.View) {
+			if !slices.Contains(nodes, n) || !lacksTerm(seen.View) {
 				done(nil)
 				return
 			}

@@ -130,20 +130,26 @@ func (e *entry) patience() patience {
 func (e *entry) slot(i int) group.Slot { return group.Slot{Crew: e.Crew, Node: group.Node(i + 1)} }
 
 // sparesOf takes the workers from their entries that can all go at once: first those whose shards are dead, and then those
-// without which each group still has a majority that votes. The catalog's are the last. A rejoin may need every worker of its crew.
+// without which each group still has a majority that votes. The catalog's are the last of each kind.
+// A rejoin may need every worker of its crew. But while that waits for another slot, it can spare one that the keeper would stand in for.
 func sparesOf(crews []*entry) []Dismissal {
-	var useless, surplus []Dismissal
+	var useless, surplus, idle []Dismissal
 	for _, e := range slices.Backward(crews) {
 		c := e.crew
 		stay := c.slots(func(s State) bool { return s == Steady })
 		e.workers = slices.DeleteFunc(e.workers, func(i int) bool {
 			dead, nodes := c.dead(i)
 			misses := func(g Group) bool { return g.Suspect || (g.Voting&stay&^(1<<i)).Len() < g.quorum() }
+			awaits := func(g Group) bool {
+				return g.Viable() || g.Dead != 0 || !g.StoodIn.Has(i) || (g.StoodIn&stay&^(1<<i)).Len() < g.quorum()
+			}
 			switch {
 			case nodes > 0 && dead == nodes:
 				useless = append(useless, Dismissal{Slot: e.slot(i)})
 			case nodes > 0 && stay.Has(i) && !slices.ContainsFunc(c.Groups, misses):
 				surplus = append(surplus, Dismissal{Slot: e.slot(i)})
+			case e.lacks && stay.Has(i) && !slices.ContainsFunc(c.Groups, awaits):
+				idle = append(idle, Dismissal{e.slot(i), true})
 			default:
 				return false
 			}
@@ -151,7 +157,7 @@ func sparesOf(crews []*entry) []Dismissal {
 			return true
 		})
 	}
-	return append(useless, surplus...)
+	return slices.Concat(useless, surplus, idle)
 }
 
 // A raid takes workers that their crews need. Where that stops some routes, it adds up what the crews gain that get them.

@@ -63,7 +63,7 @@ type Group struct {
 	Dead    Set  // nodes whose shards are
 	Trusted Set  // nodes that have a worker, and are not suspect
 	Suspect bool // some record is
-	StoodIn Set  // nodes without a worker, in whose records the keeper stores what the others' rejoins ask
+	StoodIn Set  // nodes in whose records the keeper stores what the others' rejoins ask, whenever they have no worker
 	Voting  Set  // nodes that vote in the term of a leader that serves
 }
 
