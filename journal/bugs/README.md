@@ -62,7 +62,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files (partly open)
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s
-- [K129](k129-a-zones-cut-at-the-peak.md) A zone's cut stopped a route for 12.4 s (not traced)
+- [K129](k129-a-zones-cut-at-the-peak.md) A zone's cut stopped a route for 12.4 s (open)
 - [K130](k130-late-seeds.md) About one random simulation in 20,000 was late (fixed in part)
 - [K131](k131-starved-cores.md) On starved cores, recoveries and answers are late (not fixed)
 - [K133](k133-writes-undecided-after-an-outage.md) After an outage of 20 s, some writes were undecided 20 s later (not traced)
@@ -950,3 +950,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BH3, K250](bh3-late-beside-dead-machines.md) A restart beside dead machines is late (open)
 - [DA2](da2-an-overload-hid-a-machine-whose-datagrams-had-stopped.md) An overload hid a machine whose datagrams had just stopped
 - [CI2](ci2-a-late-beat-failed-another-request.md) A lock's late beat failed another request, in a test
+- [DA3](da3-a-place-went-to-the-wrong-slot.md) At full launchers, the spare places were held by workers that no route waited for

@@ -27,3 +27,5 @@ These are the longest silences, in seconds, with other clusters on the same core
 Leaders are balanced by requests and not by time, so one worker may lead more than its core carries.
 
 **Test.** `sim.TestALeaderThatIsElectedAgainAfterARejoinReplaysNothing`. The guard `deposed-leader-drops-its-state` still holds. The budget has no test.
+`sim.TestAShardsRestartStopsNoRouteOfABusySlowMachine` shows what is left, and is expected to fail.
+While it was written, some simulated routes were silent for 5 to 8 s with no fault at all, once a load began. In most of those, deaths had left one worker leading all 20. That was not traced.

@@ -23,4 +23,4 @@
 **Tried.** Seeds and shards' machines now call every machine as they start, so that all the dead use up their second together. A shard that begins its rounds before its first call may gain 0.4 s more.
 Most of the rest is the time in which a machine that knows better can be heard, which we did not shorten.
 
-**Test.** None: it depends on the cores' speed.
+**Test.** None: it depends on the cores' speed. The waits for the dead come to about 3 s, and half of those are in `up`, which the simulator does not run.
