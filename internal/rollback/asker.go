@@ -199,7 +199,7 @@ func (a *Asker) Hear(now time.Duration, got *Answer, byCall bool) {
 	}
 	if !byCall {
 		if o, took := a.timeDatagram(now, got.Number); slices.Contains(a.chiefs, o) {
-			a.timed(took)
+			a.timed(o.trip(took))
 		}
 	}
 	p, s := a.find(got.Number)

@@ -78,17 +78,18 @@ func TestALostDatagramCostsABusyClusterOnlyOneRound(t *testing.T) {
 
 // Every open round used to ask it again after 5 and 10 ms.
 func TestAMachineThatIsHeldUpIsAskedLittleMoreThanTheRest(t *testing.T) {
-	for _, roundTrip := range []time.Duration{2 * ms, 8 * ms} {
-		w := newLargeWorld(t, 42)
-		for _, m := range w.machines {
-			m.delay = roundTrip
-		}
-		w.bystander().pause = Prompt + 8*ms
-		w.staysBusy()
-		w.pass(time.Second)
-		w.traffic(time.Second)
-		if asked, rounds := w.bystander().asked, int(time.Second/census.after(43)); asked > 11*rounds/10 {
-			t.Errorf("at %v a round trip, it is asked %d times in %d rounds", roundTrip, asked, rounds)
+	// A question that is 20 ms overdue may have been lost, and is repeated.
+	for pause, percent := range map[time.Duration]int{Prompt + 8*ms: 110, 2 * Prompt: 130} {
+		for _, roundTrip := range []time.Duration{2 * ms, 8 * ms} {
+			w := newLargeWorld(t, 42)
+			w.delayAll(roundTrip)
+			w.bystander().pause = pause
+			w.staysBusy()
+			w.pass(time.Second)
+			w.traffic(time.Second)
+			if asked, rounds := w.bystander().asked, int(time.Second/census.after(43)); asked > percent*rounds/100 {
+				t.Errorf("at %v a round trip and pauses of %v, it is asked %d times in %d rounds", roundTrip, pause, asked, rounds)
+			}
 		}
 	}
 }

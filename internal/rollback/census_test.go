@@ -458,3 +458,15 @@ func TestARelayWithASlowLinkIsReplaced(t *testing.T) {
 		t.Errorf("a call waits %v", wait)
 	}
 }
+
+func TestTheChiefOfManyMachinesAsksOnlyItsRelays(t *testing.T) {
+	const machines = 160
+	w := newLargeWorld(t, machines)
+	w.staysBusy()
+	w.pass(Late)
+	w.chief().sent = 0
+	w.traffic(Late)
+	if sent, rounds := w.chief().sent, w.bystander().asked; rounds == 0 || sent > (rounds+1)*sectionsOf(machines+1) {
+		t.Errorf("it asks %d questions in %d rounds", sent, rounds)
+	}
+}

@@ -170,7 +170,7 @@ func (a *Asker) inSeats(now time.Duration) (seated []*peer) {
 func (a *Asker) chase(now time.Duration, o *peer) {
 	p, quiet := o.newest, now-o.owing
 	if !o.resent && now-p.began >= looks.again+p.Slack/2 {
-		o.resent = true
+		o.resent, p.to[o.place].repeatedAt = true, now
 		a.send(now, p, o.place)
 	}
 	//guard:calls-do-not-add-to-overload now-o.calledAt >= Longest => true

@@ -213,15 +213,14 @@ func TestAChiefThatKeepsPausingWithItsZoneTakesNoCensus(t *testing.T) {
 		}
 	}
 	w.staysBusy()
-	w.pass(7 * time.Second)
-	// Whether those machines count depends on how their pauses meet the shard's looks. These do until the end.
-	for _, o := range w.asker.members[1:6] {
-		o.lateAt = w.now
-	}
-	if w.chief().pause == 0 || !w.asker.isOverloaded(w.now) {
+	// The zone alone passes for one only at first, so the rest have a hiccup too.
+	w.after(5*time.Second, func() { w.delayAll(Late + Prompt); w.after(2*Late, func() { w.delayAll(0) }) })
+	if w.pass(7 * time.Second); w.chief().pause == 0 || !w.asker.isOverloaded(w.now) {
 		t.Fatal("the shard sees no overload")
 	}
-	w.keepsClearing(2 * Late)
+	if w.keepsClearing(2 * Late); !w.asker.isOverloaded(w.now) {
+		t.Error("the overload has not lasted")
+	}
 }
 
 // Bug WH2. A cluster may have 10,000 machines.

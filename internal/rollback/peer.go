@@ -37,6 +37,7 @@ type peer struct {
 	slowSince, slowUntil time.Duration // between which every answer has been slow
 	owes                 time.Duration // when its delays will have been made up for
 	lateAt               time.Duration
+	tripGauge
 	clock
 	witness
 }

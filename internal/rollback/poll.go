@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// maxAsked bounds the machines of a poll. A question's number is its poll's, plus its machine's place.
-const maxAsked = 1 << 16
+// A question's number is its poll's, which is a multiple of maxAsked, plus its machine's place.
+// A look's repeat adds repeatBit, so that a lost question does not pass for a late answer. That bounds the machines of a poll.
+const maxAsked, repeatBit = 1 << 16, 1 << 15
 
 // A poll is one question to some machines.
 type poll struct {
@@ -37,6 +38,7 @@ type slot struct {
 	*peer
 	due           time.Duration // from the poll's beginning
 	again         time.Duration // likewise, less the round trip
+	repeatedAt    time.Duration // if it is a look's
 	answeredLater standings     // in a later poll
 	ended, called bool
 	heard, timed  bool
@@ -104,9 +106,13 @@ func (r *poller) forgetSoon(now time.Duration, p *poll) {
 }
 
 func (r *poller) send(now time.Duration, p *poll, i int) {
-	p.Number += uint64(i)
+	own := uint64(i)
+	if p.to[i].repeatedAt > 0 {
+		own += repeatBit
+	}
+	p.Number += own
 	r.post.Send(p.to[i].Machine, &p.Question, p.to[i].isUnheard(now))
-	p.Number -= uint64(i)
+	p.Number -= own
 }
 
 func (r *poller) call(now time.Duration, p *poll, i int) {
@@ -117,8 +123,8 @@ func (r *poller) call(now time.Duration, p *poll, i int) {
 
 // find returns the slot of a question, or nil.
 func (r *poller) find(number uint64) (*poll, *slot) {
-	i := number % maxAsked
-	if p := r.polls[number-i]; p != nil && i < uint64(len(p.to)) {
+	i := number % repeatBit
+	if p := r.polls[number-number%maxAsked]; p != nil && i < uint64(len(p.to)) {
 		return p, &p.to[i]
 	}
 	return nil, nil
@@ -145,7 +151,7 @@ func (p *poll) hear(now time.Duration, s *slot, a *Answer) {
 		return
 	}
 	join(p.found, a.Findings)
-	p.settleEarlier(now, int(a.Number-p.Number), a)
+	p.settleEarlier(now, int(a.Number%repeatBit), a)
 	p.take(now, s, a)
 }
 

@@ -14,12 +14,16 @@ const (
 	maxSlack, maxWait = Longest, 400 * ms
 	// slackEvery is how long answers are counted before the slack changes, so that no hiccup changes it.
 	slackEvery = 200 * ms
+	// farthest bounds the round trip of any network. A steady delay beyond it is that of a queue.
+	farthest = 250 * ms
+	// keptTrips is by how many of its answers a chief's distance is judged.
+	keptTrips = 8
 	// keptOverdue is how many polls are remembered beyond their time.
 	keptOverdue = 64
 )
 
 // A slackGauge keeps the slack at about eight times what the median chief's answer takes beyond a bar. The chiefs starve first,
-// since they have the most to do. Only answers that come can begin it, so neither dead machines nor a firewall pass for an overload.
+// since they have the most to do. Only answers that come can begin it, so neither dead machines, losses nor a firewall pass for an overload.
 type slackGauge struct {
 	slack   time.Duration
 	since   time.Duration   // when the count began
@@ -28,7 +32,28 @@ type slackGauge struct {
 	overdue []*poll         // some that have expired unanswered. Their answers are the only sign of a deep overload
 }
 
-// timed is told how long a chief's answer has taken.
+// A tripGauge tells a starved machine from a distant one. A network takes about as long each time, but a turn on a processor may come at once.
+type tripGauge struct {
+	trips    []time.Duration // the last that its datagrams have made
+	lateness time.Duration   // of the last of those
+}
+
+// trip is told how long an answer has taken, and returns how much of that counts.
+func (g *tripGauge) trip(took time.Duration) time.Duration {
+	g.trips, g.lateness = append(g.trips[max(len(g.trips)+1-keptTrips, 0):], took), took
+	// None of it counts up to one and a half times the least, and all from three times.
+	beyond := func(d, least time.Duration) time.Duration { return 2*d - 3*min(least, farthest) }
+	if sorted := slices.Sorted(slices.Values(g.trips)); sorted[0] < farthest {
+		// A starved machine's lucky answer is no sign of distance. But if the last few agree, the network has changed.
+		last := g.trips[max(len(g.trips)-keptTrips/2, 0):]
+		g.lateness = min(beyond(max(took, sorted[len(sorted)/2]), sorted[0]), beyond(slices.Max(last), slices.Min(last)))
+	}
+	// A little is left, since a slow answer does not show that the processors are free.
+	g.lateness = min(max(g.lateness, Prompt/4), took)
+	return g.lateness
+}
+
+// timed is told how late a chief's answer has been.
 func (g *slackGauge) timed(took time.Duration) {
 	g.took = append(g.took, took)
 }
@@ -41,7 +66,7 @@ func (g *slackGauge) tendSlack(now, pause time.Duration, chiefs int) {
 	case few:
 		g.slack, g.warned = 0, false
 	default:
-		// On full processors a process that has slept is still fairly quick. So is a slow network, but there no chief names a pause.
+		// On full processors a process that has slept is still fairly quick.
 		bar := Prompt
 		if pause > 0 {
 			bar /= 2
@@ -64,7 +89,7 @@ func (g *slackGauge) tendSlack(now, pause time.Duration, chiefs int) {
 func (a *Asker) timeSilence(now time.Duration, p *poll) {
 	for i := 0; i < len(p.to) && p.isTimed && a.slack > 0; i++ {
 		//guard:overload-lasts-while-late-chiefs-drop-questions false
-		if s := &p.to[i]; !s.timed && s.sinceDatagram(now) < 2*Remembered && slices.Contains(a.chiefs, s.peer) {
+		if s := &p.to[i]; !s.timed && s.lateness > Prompt/2 && s.sinceDatagram(now) < 2*Remembered && slices.Contains(a.chiefs, s.peer) {
 			s.timed = true
 			a.timed(Longest)
 		}
@@ -81,11 +106,11 @@ func (g *slackGauge) keepOverdue(p *poll) {
 }
 
 // timeDatagram is told of the number in an answer that has come by one.
-// It returns its machine and how long it took, if it is the first of a poll that is timed.
+// It returns its machine and how long it took from its own question, if it is the first of a poll that is timed.
 func (r *poller) timeDatagram(now time.Duration, number uint64) (*peer, time.Duration) {
 	p, s := r.find(number)
 	for _, old := range r.overdue {
-		if i := number - old.Number; p == nil && i < uint64(len(old.to)) {
+		if i := number&^repeatBit - old.Number; p == nil && i < uint64(len(old.to)) {
 			p, s = old, &old.to[i]
 			s.lateDatagramAt = now
 		}
@@ -93,7 +118,9 @@ func (r *poller) timeDatagram(now time.Duration, number uint64) (*peer, time.Dur
 	if p == nil || !p.isTimed || s.timed {
 		return nil, 0
 	}
-	s.timed = true
+	if s.timed = true; number&repeatBit != 0 {
+		return s.peer, now - s.repeatedAt
+	}
 	return s.peer, now - p.began
 }
 
@@ -146,6 +173,3 @@ func (a *Asker) lastingChief(now time.Duration) *peer {
 	}
 	return nil
 }
-
-// Slack is how much longer than usual the shard gives other machines, because most of its circle is late.
-func (a *Asker) Slack() time.Duration { return a.slack }

@@ -1,13 +1,21 @@
 package rollback
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
 func (w *world) delayAll(d time.Duration) {
 	for _, m := range w.machines {
-		m.delay = d
+		m.delay, m.spread = d, 0
+	}
+}
+
+// starveAll has each answer wait for a turn on a processor, which takes so long on average.
+func (w *world) starveAll(d time.Duration) {
+	for _, m := range w.machines {
+		m.delay, m.spread = d, d
 	}
 }
 
@@ -38,7 +46,9 @@ func TestLateAnswersBringFewQuestionsAndCalls(t *testing.T) {
 			elect(h)
 		}
 		w.pass(Late)
-		w.delayAll(delay)
+		if w.delayAll(delay); delay < farthest { // or it would be a slow network
+			w.starveAll(delay)
+		}
 		w.pass(8 * time.Second)
 		questions, calls, chiefs := w.work(4 * time.Second)
 		// A shard calls a machine of its circle once a second, and any other only if no datagram has come in time.
@@ -63,7 +73,7 @@ func TestLateAnswersBringFewQuestionsAndCalls(t *testing.T) {
 func slackened(t *testing.T, befall func(*world)) *world {
 	w := newLargeWorld(t, 40)
 	befall(w)
-	w.delayAll(3 * Prompt)
+	w.starveAll(4 * Prompt)
 	w.staysBusy()
 	if w.pass(Remembered / 2); w.asker.slack < looks.patience {
 		t.Fatal("the slack is", w.asker.slack)
@@ -160,5 +170,82 @@ func TestShardsKeepAChiefThatIsTheMostStarvedOfAll(t *testing.T) {
 	w.chief().delay = 5 * Longest
 	if _, chiefs := w.traffic(Remembered); chiefs != 1 {
 		t.Errorf("%d chiefs are asked", chiefs)
+	}
+}
+
+// mostSlack returns the most that the shard has in the time to come.
+func (w *world) mostSlack(d time.Duration) (most time.Duration) {
+	for range d / Prompt {
+		w.pass(Prompt)
+		most, w.inputs = max(most, w.asker.slack), nil // it is never resumed
+	}
+	return most
+}
+
+// Bug DB1.
+func TestASlowNetworkKeepsNoSlack(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{30 * ms, 60 * ms, 120 * ms} {
+		for _, zones := range []bool{false, true} {
+			w := newLargeWorld(t, 14)
+			w.staysBusy()
+			w.pass(time.Second)
+			for i, m := range w.machines {
+				if !zones || i%3 > 0 {
+					m.delay, m.spread = roundTrip, roundTrip/8
+				}
+			}
+			w.bystander().delay = time.Hour
+			if first, then := w.mostSlack(3*time.Second), w.mostSlack(5*time.Second); first > 2*Late || then > 0 {
+				t.Errorf("a round trip of %v (between zones: %v) brings a slack of %v, and then %v", roundTrip, zones, first, then)
+			}
+		}
+	}
+}
+
+func TestAClusterThatIsStarvedFromItsStartHasASlack(t *testing.T) {
+	w := newLargeWorld(t, 40)
+	w.starveAll(Late)
+	w.staysBusy()
+	w.pass(3 * time.Second)
+	var slacks []time.Duration
+	for range 100 {
+		slacks = append(slacks, w.mostSlack(Late))
+	}
+	slices.Sort(slacks)
+	if t.Log(slacks[0], slacks[50]); slacks[0] < Late || slacks[50] < maxWait {
+		t.Errorf("the slack is %v at least, and %v as a rule", slacks[0], slacks[50])
+	}
+}
+
+// Bug DB2.
+func TestLostDatagramsKeepNoSlack(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []float64{.2, .4, .6} {
+		w := newLargeWorld(t, 14)
+		w.delayAll(2 * ms)
+		w.loss = loss
+		w.staysBusy()
+		if slack := w.mostSlack(Remembered); slack > 0 {
+			t.Errorf("a loss of %v brings a slack of %v", loss, slack)
+		}
+		w = slackened(t, func(*world) {})
+		w.delayAll(2 * ms)
+		w.loss = loss
+		w.pass(Remembered)
+		if slack := w.mostSlack(Remembered / 2); slack > 0 {
+			t.Errorf("after an overload, a loss of %v keeps a slack of %v", loss, slack)
+		}
+	}
+}
+
+// Bug DB3.
+func TestCallsGoOnWhenDatagramsAreBlockedInAnOverload(t *testing.T) {
+	w := slackened(t, func(*world) {})
+	for _, m := range w.machines {
+		m.deaf = true
+	}
+	if wait := w.longestWait(Remembered/2, w.admit); wait > 3*Longest {
+		t.Errorf("a call waits %v", wait)
 	}
 }

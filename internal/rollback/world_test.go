@@ -47,6 +47,7 @@ type machine struct {
 	w *world
 
 	delay        time.Duration // of its answers
+	spread       time.Duration // by which that varies, either way
 	deaf         bool          // its datagrams are dropped
 	down         bool          // it answers no datagram, and refuses calls
 	loses        int           // so many of the next datagrams
@@ -67,6 +68,7 @@ type machine struct {
 	asked       int
 	called      int // of those, by other means than a datagram
 	askedToSave int
+	sent        int // questions, as a chief or a relay
 	petitioned  int
 }
 
@@ -259,6 +261,9 @@ func (w *world) carry(from *hardware, to Machine, q *Question, byCall bool, hear
 			w.Fatal(err)
 		}
 		delay := m.delay
+		if m.spread > 0 {
+			delay += time.Duration(w.Int64N(int64(2*m.spread))) - m.spread
+		}
 		m.answer(q, byCall, func(a Answer) {
 			if isLost() || byCall && q.Duty != ToSave && w.now+delay-began >= Longest {
 				return
@@ -344,6 +349,7 @@ func (m *machine) Sections(n int) [][]Machine {
 }
 
 func (m *machine) Send(to Machine, q *Question, _ bool) {
+	m.sent++
 	m.w.carry(&m.hardware, to, q, false, func(a *Answer) { m.relay.Hear(m.w.now, a, false) })
 }
 

@@ -951,3 +951,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [DA2](da2-an-overload-hid-a-machine-whose-datagrams-had-stopped.md) An overload hid a machine whose datagrams had just stopped
 - [CI2](ci2-a-late-beat-failed-another-request.md) A lock's late beat failed another request, in a test
 - [DA3](da3-a-place-went-to-the-wrong-slot.md) At full launchers, the spare places were held by workers that no route waited for
+- [DB1](db1-a-slow-network-passed-for-an-overload.md) A slow network passed for an overload, for good
+- [DB2](db2-lost-datagrams-fed-the-slack.md) Lost datagrams fed the slack, though none was late
+- [DB3](db3-blocked-datagrams-stopped-routes-for-ten-seconds.md) Under any slack, a firewall that dropped datagrams stopped every route for ten seconds

@@ -31,7 +31,7 @@ Each of these did more when answers were late:
 Routine callers, to whom silence is a safe answer, use a *polite* client, which sends nothing to a server that owes it an answer. Those are the time checks, the fetches of counts, and the polls of machines that are no seeds. They need no sentinel.
 The witnesses' own calls keep theirs, since a machine that is resumed from a snapshot must find out at once that a connection is stale.
 
-**Datagrams share one slack,** which each shard takes from the median chief's answers to its looks. Petitions carry it to the chief, and that passes the median on to its relays. It spaces every kind of round, and the counts.
+**Datagrams share one slack,** which each shard takes from the median chief's answers to its looks. Petitions carry it to the chief, and that passes the median on to its relays. It spaces every kind of round.
 It also gives each machine more time. Before, an overloaded census passed after 100 ms with most machines unheard.
 
 ## Runs
@@ -52,8 +52,10 @@ With 96 machines and both bursts, the old build took 7.4 s. An early trial, whos
 
 ## The price
 
-`BenchmarkCensus/66` gives the same figures in all five of its networks, since none brings a slack. A network whose round trip is over 20 ms does.
-In an overload a write takes 0.3 to 1 s, and counts and fetches are up to 2 s apart.
+`BenchmarkCensus/66` gives the same figures in all five of its networks, since none brings a slack. At first a [slow](../bugs/db1-a-slow-network-passed-for-an-overload.md) or [lossy](../bugs/db2-lost-datagrams-fed-the-slack.md) network did.
+In an overload a write takes 0.3 to 1 s.
+The runs above also had counts and fetches up to 2 s apart, and gaps closed up to 9 s apart. How far a disk can go back unseen rests on those, and any fetch of over 20 ms spaced them, on a slow network too.
+All three are a second apart again. In a deep overload that is up to twice the calls for counts and fetches, and one more connection a second for each machine that has missed counts.
 The runs above also spared late machines every call. That [gave up a protection](../bugs/da2-an-overload-hid-a-machine-whose-datagrams-had-stopped.md), and was taken out.
 A dead server behind a proxy is left by a polite client after 10 s, and by a sentinel or a mail line after 8 or 15 s if several are silent. It was 2 or 3 s.
 

@@ -371,7 +371,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 
 	var refilled []string
 	for {
-		due := time.After(CountEvery + d.lookout.respite())
+		due := time.After(CountEvery)
 		switch err := d.countAndCover(ctx, lease, refilled); {
 		case err == nil && !lease.IsCovered(): // a standby has attached meanwhile, and answers wait
 			continue

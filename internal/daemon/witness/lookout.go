@@ -171,13 +171,6 @@ func (l *lookout) announce(h History) (inDoubt bool, _ error) {
 	return l.asker.InDoubt(), nil
 }
 
-// respite returns what an overload adds to the time between two counts. The lease has room for that.
-func (l *lookout) respite() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return min(4*l.asker.Slack(), CountEvery)
-}
-
 func (l *lookout) hasForked() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -11,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
-	"github.com/ferrybook/mayfly/internal/rollback"
 )
 
 // In a large cluster a shard tells its counts only to its circle. Every machine still remembers every shard:
@@ -87,14 +86,6 @@ func (m *Mirror) fetch(ctx context.Context, turn, shards int) {
 	}
 }
 
-// respitesOfGaps is how much more an overload spaces the closing of gaps. Each costs a connection, and an overload makes many.
-const respitesOfGaps = 8
-
-// respite returns what an overload adds to the time between two fetches. It is too little to make a gap.
-func (m *Mirror) respite() time.Duration {
-	return min(max(8*(time.Duration(m.fetchTook.Load())-rollback.Prompt), 0), CountEvery)
-}
-
 // fetchFrom takes up one chief's table, and reports whether it got that.
 func (m *Mirror) fetchFrom(ctx context.Context, chief string, shards int) bool {
 	had, shapes := make([]relayed, shards), make([]uint32, shards)
@@ -108,9 +99,8 @@ func (m *Mirror) fetchFrom(ctx context.Context, chief string, shards int) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var t table
-	began := time.Now()
 	err := m.polite().Do(ctx, http.MethodPost, chief, tablePath, shapes, &t)
-	if m.fetchTook.Store(max(int64(time.Since(began)), m.fetchTook.Load()/2)); err != nil || len(t.Counts) != shards || len(t.Trails) != shards {
+	if err != nil || len(t.Counts) != shards || len(t.Trails) != shards {
 		return false
 	}
 	objections := map[int]recollection{}

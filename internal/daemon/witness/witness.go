@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -95,7 +94,6 @@ type Mirror struct {
 	pulse   pulse
 
 	failedChiefs map[string]time.Time // by host; only fetch uses it
-	fetchTook    atomic.Int64         // about the longest of the last few
 	copiedHeard  report               // see landmark.go; only Save uses it
 
 	mu         sync.Mutex
@@ -141,13 +139,13 @@ func (m *Mirror) Run(ctx context.Context) {
 		clock.Sleep(ctx, rand.N(CountEvery)) // machines join together, and must not call the chiefs together
 	}
 	go func() {
-		for clock.Sleep(ctx, CountEvery+respitesOfGaps*m.respite()) {
+		for clock.Sleep(ctx, CountEvery) {
 			m.closeGap(ctx)
 			m.inherit(ctx)
 		}
 	}()
 	var failing bool
-	for turn := rand.IntN(len(m.cfg.Topology().Machines)); clock.Sleep(ctx, CountEvery+m.respite()); turn++ {
+	for turn := rand.IntN(len(m.cfg.Topology().Machines)); clock.Sleep(ctx, CountEvery); turn++ {
 		heard := make(chan struct{})
 		go func() {
 			defer close(heard)
