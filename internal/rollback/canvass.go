@@ -27,6 +27,7 @@ type openCanvass struct {
 	calls         uint64        // that it can clear
 	cursor        int           // those before it have been sent to, in this pass
 	sent          time.Duration // when the first pass ended
+	waited        time.Duration // how long the machines have had since
 	resent        bool          // the second has begun
 	passed        int           // those before it have been called, if they need to be
 	turn, awaited time.Duration // when the next call may begin, and when the last did that is waited for
@@ -103,6 +104,9 @@ func (a *Asker) sendCanvass(now time.Duration, c *openCanvass) {
 	if c.sent == never && c.cursor == len(c.to) {
 		c.sent = now
 	}
+	if c.sent != never {
+		c.waited = c.given(now, c.sent)
+	}
 }
 
 // callUnheard calls the machines that datagrams may not reach, and reports whether each has had its time. It begins
@@ -110,7 +114,7 @@ func (a *Asker) sendCanvass(now time.Duration, c *openCanvass) {
 // One that has left a call unanswered is called once a second, and not waited for.
 func (a *Asker) callUnheard(now time.Duration, c *openCanvass) (done bool) {
 	p := c.poll
-	if c.passed == 0 && (now-c.sent < canvass.ifSlow+p.Slack || now-p.heardAt < canvass.ifSlow && now-c.sent < canvass.patience+p.Slack) {
+	if c.passed == 0 && (c.waited < canvass.ifSlow+p.Slack || now-p.heardAt < canvass.ifSlow && c.waited < canvass.patience+p.Slack) {
 		return false
 	}
 	for ; c.passed < len(p.to); c.passed++ {
@@ -131,18 +135,18 @@ func (a *Asker) callUnheard(now time.Duration, c *openCanvass) (done bool) {
 	if now-c.awaited < canvass.patience && slices.ContainsFunc(p.to, func(s slot) bool { return s.called && !s.ended && s.due > 0 }) {
 		return false
 	}
-	return c.hasAwaitedLate(now)
+	return c.hasAwaitedLate()
 }
 
 // hasAwaitedLate reports whether the machines whose last answer was late have had all their time. A census hardly
 // waits for those, so only a canvass may hear them. One that lets its time pass may have died, and is not waited for again.
-func (c *openCanvass) hasAwaitedLate(now time.Duration) bool {
+func (c *openCanvass) hasAwaitedLate() bool {
 	for _, s := range c.to {
 		if s.ended || s.lates == 0 {
 			continue
 		}
 		//guard:canvass-waits-for-machine-that-was-late false
-		if now-c.sent < canvass.patience {
+		if c.waited < canvass.patience {
 			return false
 		}
 		s.lates = 0

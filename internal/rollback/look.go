@@ -232,7 +232,7 @@ func (a *Asker) expireLook(now time.Duration, p *poll) {
 
 // conclude reports whether a look is over. If it has passed, its calls may be answered. Otherwise they wait for the next.
 func (a *Asker) conclude(now time.Duration, k *look) (over bool) {
-	l := &a.looking
+	l, given := &a.looking, k.given(now, k.began)
 	var heard, seeds, fronts int
 	for _, s := range k.to {
 		if !s.heard {
@@ -257,7 +257,7 @@ func (a *Asker) conclude(now time.Duration, k *look) (over bool) {
 		//guard:look-needs-answer heard > 0 => true
 		over, passed = true, heard > 0
 	//guard:only-most-seeds-cut-machines-time-short seeds < a.circle.Quorum => false
-	case heard > 0 && k.isOverdue(now, seeds < a.circle.Quorum, k.fronts && fronts == 0):
+	case heard > 0 && k.isOverdue(given, seeds < a.circle.Quorum, k.fronts && fronts == 0):
 		for _, s := range k.to {
 			if !s.ended {
 				s.giveUp(now)
@@ -278,10 +278,10 @@ func (a *Asker) conclude(now time.Duration, k *look) (over bool) {
 }
 
 // isOverdue reports whether every machine that has yet to answer has had its time.
-func (k *look) isOverdue(now time.Duration, fewSeeds, noFront bool) bool {
+func (k *look) isOverdue(given time.Duration, fewSeeds, noFront bool) bool {
 	for i, s := range k.to {
 		//guard:overload-gives-each-machine-its-time-after-repeat s.due+k.Slack => s.due
-		if !s.ended && (now-k.began < s.due+k.Slack || k.awaited[i] && (fewSeeds || noFront && s.Front)) {
+		if !s.ended && (given < s.due+k.Slack || k.awaited[i] && (fewSeeds || noFront && s.Front)) {
 			return false
 		}
 	}

@@ -58,6 +58,9 @@ func (n *network) send(now time.Duration, from *hardware, d Duty) time.Duration 
 type hardware struct {
 	stalls [][2]time.Duration // from when until when, in order
 	sentAt time.Duration      // when its last datagram will have left
+
+	beforeAsking func(time.Duration, *Question) // may be nil
+	heldUntil    time.Duration                  // by that
 }
 
 func (h *hardware) stalledAt(t time.Duration) time.Duration {

@@ -18,6 +18,7 @@ type poll struct {
 	left           int           // that have neither answered nor been done without
 	heardAt        time.Duration // when the last answer came
 	quickest       time.Duration // how long the first took
+	sentBy         time.Duration // the first turn after its questions left
 
 	// usual is how long half of the machines took to answer or be done without, beyond the quickest. Or a relay has said so of its own.
 	usual time.Duration
@@ -50,6 +51,16 @@ func (p *poll) end(s *slot) {
 	if !s.ended {
 		s.ended, p.left = true, p.left-1
 	}
+}
+
+// given is told of each turn, and of the one in which the questions were sent. It returns how long the machines have surely had.
+// The asker may have been held up between reading its clock and sending, so that is counted from its next turn.
+func (p *poll) given(now, sent time.Duration) time.Duration {
+	if p.sentBy <= sent {
+		//guard:askers-pause-uses-up-no-machines-time now => sent
+		p.sentBy = now
+	}
+	return now - p.sentBy
 }
 
 // A poller keeps track of questions, until their answers can no longer be expected.
@@ -202,7 +213,7 @@ func (r *poller) begin(now time.Duration, q Question, to []*peer, pace pace) *po
 
 // pursue follows up such a poll, and reports whether each machine has answered, failed or had its time.
 func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
-	waited := now - p.began
+	waited, given := now-p.began, p.given(now, p.began)
 	// It asks again soon if another machine has answered, so that a loss is likelier than an overload.
 	repeats := p.first != nil || waited >= Prompt
 	for i := 0; i < len(p.to) && p.left > 0; i++ {
@@ -225,7 +236,7 @@ func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 		}
 		switch {
 		//guard:census-gives-each-machine-its-time true
-		case waited >= min(s.due+p.Slack, Longest):
+		case given >= s.due+p.Slack || waited >= Longest:
 			p.refuse(s)
 		//guard:census-repeats-summons-that-may-be-lost false
 		case repeats && !isCarried && overdue >= s.again:

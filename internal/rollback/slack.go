@@ -89,11 +89,17 @@ func (g *slackGauge) tendSlack(now, pause time.Duration, chiefs int) {
 func (a *Asker) timeSilence(now time.Duration, p *poll) {
 	for i := 0; i < len(p.to) && p.isTimed && a.slack > 0; i++ {
 		//guard:overload-lasts-while-late-chiefs-drop-questions false
-		if s := &p.to[i]; !s.timed && s.lateness > Prompt/2 && s.sinceDatagram(now) < 2*Remembered && slices.Contains(a.chiefs, s.peer) {
+		if s := &p.to[i]; !s.timed && s.sinceDatagram(now) < 2*Remembered && slices.Contains(a.chiefs, s.peer) && a.chiefsWereLate() {
 			s.timed = true
 			a.timed(Longest)
 		}
 	}
+}
+
+// chiefsWereLate reports whether most chiefs' last answers were. Otherwise silence is likelier to be a loss.
+func (a *Asker) chiefsWereLate() bool {
+	late := slices.DeleteFunc(slices.Clone(a.chiefs), func(o *peer) bool { return o.lateness <= Prompt/2 })
+	return 2*len(late) > len(a.chiefs)
 }
 
 // keepOverdue is told of a poll that has expired.

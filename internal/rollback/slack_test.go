@@ -75,8 +75,10 @@ func slackened(t *testing.T, befall func(*world)) *world {
 	befall(w)
 	w.starveAll(4 * Prompt)
 	w.staysBusy()
-	if w.pass(Remembered / 2); w.asker.slack < looks.patience {
-		t.Fatal("the slack is", w.asker.slack)
+	for w.pass(Remembered / 2); w.asker.slack < maxWait; w.pass(Late) {
+		if w.now > Remembered {
+			t.Fatal("the slack is", w.asker.slack)
+		}
 	}
 	return w
 }
@@ -213,7 +215,7 @@ func TestAClusterThatIsStarvedFromItsStartHasASlack(t *testing.T) {
 		slacks = append(slacks, w.mostSlack(Late))
 	}
 	slices.Sort(slacks)
-	if t.Log(slacks[0], slacks[50]); slacks[0] < Late || slacks[50] < maxWait {
+	if t.Log(slacks[0], slacks[50]); slacks[0] == 0 || slacks[50] < maxWait {
 		t.Errorf("the slack is %v at least, and %v as a rule", slacks[0], slacks[50])
 	}
 }

@@ -254,7 +254,10 @@ func (w *world) carry(from *hardware, to Machine, q *Question, byCall bool, hear
 		return
 	}
 	m.asked++
-	began, out := w.now, w.network.send(w.now, from, q.Duty)
+	if from.beforeAsking != nil {
+		from.beforeAsking(w.now, q)
+	}
+	began, out := w.now, w.network.send(w.now, from, q.Duty)+max(from.heldUntil-w.now, 0)
 	w.after(out+m.pausedAt(began+out)+m.work(), func() {
 		q, err := ParseQuestion(sent)
 		if err != nil {

@@ -954,3 +954,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [DB1](db1-a-slow-network-passed-for-an-overload.md) A slow network passed for an overload, for good
 - [DB2](db2-lost-datagrams-fed-the-slack.md) Lost datagrams fed the slack, though none was late
 - [DB3](db3-blocked-datagrams-stopped-routes-for-ten-seconds.md) Under any slack, a firewall that dropped datagrams stopped every route for ten seconds
+- [DB4](db4-an-askers-pause-used-up-a-machines-time.md) An asker's pause used up the time of a machine that knew better

@@ -293,6 +293,11 @@ var circleGuards = []guard{
 		symptom: `an old disk serves`,
 	},
 	{
+		name:    "askers-pause-uses-up-no-machines-time",
+		test:    test{"internal/rollback", "TestAnAskersPauseUsesUpNoMachinesTime"},
+		symptom: `an old disk serves`,
+	},
+	{
 		name:    "census-gives-each-machine-its-time",
 		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/it is just in time"},
 		symptom: `an old disk serves`,
