@@ -22,6 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/solo"
 )
 
@@ -408,6 +409,19 @@ func TestNoJourneyIsSoldOnceALegsRouteIsDeleted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASaleWithAUsedKeyReleasesNothing(t *testing.T) {
+	n, c := newNetwork(t, auth.Security{}, false, "r", "back")
+	openBoth(c)
+	j := made(t, c, `POST sailings/s/journeys h `+aReturn)
+	n.do(func() { n.delete("back") })
+	c.Expect("POST sailings/s/journeys/"+j.Journey+"/sell h", 422, "key_reused")
+	var err error
+	if _, _, leg := c.Call("GET sailings/s/bookings/" + j.Legs[0].Booking); !strings.Contains(string(leg), `"state":"held"`) {
+		err = fmt.Errorf("the other leg is %s", leg)
+	}
+	knownissue.Expect(t, "DD3", `"state":"released"`, err)
 }
 
 func TestASaleNeedsWordFromTheCatalogOrItsLegs(t *testing.T) {

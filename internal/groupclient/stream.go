@@ -189,7 +189,7 @@ func (c *Core) takePage(s *stream, start uint64, encoded []byte) {
 		}
 		switch s.wanted = now; {
 		case !ready:
-		case offering && w.take != nil && w.take(o):
+		case offering && w.take != nil && o.Status == state.Decided && w.take(o):
 			w.from = state.NextOfPage(o.Answer)
 		default:
 			w.finish(o, nil)

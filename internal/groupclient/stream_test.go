@@ -161,3 +161,23 @@ func TestACrowdIsOfferedOnePageATurn(t *testing.T) {
 		t.Errorf("%d callers were offered %d pages, and %d were left to ask again", crowd, offered, ended)
 	}
 }
+
+// Bug DD1. The caller waits among a page's last indexes, which have no decisions, until that page is dropped.
+func TestACallerThatIsBehindIsOfferedNoPage(t *testing.T) {
+	f := newFollowed()
+	f.watch(5)
+	var offered, ended []state.Status
+	take := func(o state.Outcome) bool { offered = append(offered, o.Status); return false }
+	f.loop.Turn(f.loop.Now(), 0, func() {
+		f.Do(three, mail.Request{Verb: mail.Tail, From: 7, Wait: time.Minute, Take: take}, func(o state.Outcome, _ error) { ended = append(ended, o.Status) })
+	})
+	first := pageFrom(5, 6, 0)
+	page, _ := state.DecodePage(first.Answer)
+	page.Next = 9
+	first.Answer = page.Encode()
+	f.reply(first)
+	f.reply(pageFrom(9, 10, 2*keptBytes))
+	if len(offered) > 0 || !slices.Equal(ended, []state.Status{state.Behind}) {
+		t.Errorf("it was offered %v, and ended with %v", offered, ended)
+	}
+}

@@ -955,3 +955,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [DB2](db2-lost-datagrams-fed-the-slack.md) Lost datagrams fed the slack, though none was late
 - [DB3](db3-blocked-datagrams-stopped-routes-for-ten-seconds.md) Under any slack, a firewall that dropped datagrams stopped every route for ten seconds
 - [DB4](db4-an-askers-pause-used-up-a-machines-time.md) An asker's pause used up the time of a machine that knew better
+- [DD2](dd2-favoured-sailings-shut-out-quiet-ones.md) Favoured sailings shut out a route's quiet ones
+- [DD1](dd1-a-watcher-that-was-behind-raised-a-false-alarm.md) A watcher that was behind raised a false alarm
+- [DD3](dd3-a-refused-key-releases-a-journey.md) A sale with a used key releases its journey (open)

@@ -14,7 +14,7 @@
 1. A call that has waited 100 ms for an overloaded worker is refused by its courier, which cannot tell old from new. That is the manual's rule for overload.
 2. A quick refusal is the leader's, for a call that needs a fetch. Old refunds write many blocks, which push a booking of a few seconds ago out of the cache. The simulator shows this one.
 
-**Fix,** of the second. Once a leader has refused a call for want of bandwidth, it [notes the scopes that keep new commands](../../internal/node/rsm/fresh.go), as a hold does. For 10 s, calls on those have four times the room to fetch.
+**A fix that was undone,** of the second. Once a leader has refused a call for want of bandwidth, it [notes the scopes that keep new commands](k139-favoured-scopes.patch), as a hold does. For 10 s, calls on those have four times the room to fetch.
 To favour the newest runs, as we had thought of, would favour the old refunds too, whose rows are in those. That was not built.
 
 Side by side, on three cores each, with the load above for 20 s:
@@ -30,4 +30,6 @@ In the simulator, the slowest release beside 2,500 to 8,000 old calls a second t
 
 **Cost.** While it refuses calls, a leader keeps the names of up to 1,024 scopes. Otherwise a call tests one pointer.
 
-**Test.** `sim.TestAFloodOfOldCallsSparesRecentBookings`.
+**It brought [DD2](dd2-favoured-sailings-shut-out-quiet-ones.md), which was worse.** So the bug is open. Each of the two kinds of call would need a backlog of its own.
+
+**Test.** `sim.TestAFloodOfOldCallsSparesRecentBookings`, expected to fail.

@@ -32,7 +32,6 @@ type Txn struct {
 	// These decide whether it may fetch. See objection.
 	priority record.Priority
 	page     bool // see BeginPage
-	favoured bool
 	admitted bool
 	backlog  int // bytes that others were waiting for when it began
 	fetched  int // bytes that its call has asked for, in this try and earlier ones
@@ -192,9 +191,6 @@ func (x *Txn) objection(indexOnly bool) error {
 	if indexOnly {
 		allowance *= 2
 	}
-	if x.favoured {
-		allowance *= 4
-	}
 	switch {
 	case !x.refusable():
 		return nil
@@ -206,9 +202,6 @@ func (x *Txn) objection(indexOnly bool) error {
 	}
 	return nil
 }
-
-// Favour lets a call fetch while others are refused: it has four times their room.
-func (x *Txn) Favour() { x.favoured = true }
 
 func (x *Txn) admit() {
 	x.admitted = true

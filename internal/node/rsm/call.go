@@ -38,9 +38,7 @@ func (s *State) attemptAs(begin beginning, hold *lsm.Hold, run func(*lsm.Txn)) (
 	txn := begin(s.tree, hold)
 	run(txn)
 	if !txn.Missed() || txn.Refusal() != nil {
-		if hold.Release(); txn.Refusal() == lsm.ErrNoBandwidth {
-			s.noteSqueeze()
-		}
+		hold.Release()
 		return nil, txn.Refusal()
 	}
 	if hold == nil {

@@ -82,9 +82,6 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	case first && s.tx.cutting && s.tree.Overcut():
 		return state.Outcome{Status: state.Overloaded}, true
 	}
-	if first && s.tx.keeping {
-		s.noteKept(c.Scope)
-	}
 	before := s.tree.Unflushed()
 	o = s.take(d.Batch, c, o, first)
 	d.Commands = append(d.Commands, c)

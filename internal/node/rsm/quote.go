@@ -48,7 +48,6 @@ func (t *tx) kept(index uint64, trimmed uint64) []byte {
 // quoted returns o with its quotation in its answer, which shares no memory.
 func (s *State) quoted(txn *lsm.Txn, scope string, o state.Outcome) state.Outcome {
 	s.tx.begin(txn, scope, s.applied, false)
-	s.favourIfFresh(txn, scope)
 	quotation := s.tx.kept(o.Quote, s.tree.Trimmed())
 	if quotation == nil && o.Quote <= s.tree.Trimmed() && s.tx.retired() {
 		// The scope has been retired since, and may have taken the command with it. The

@@ -74,7 +74,6 @@ type State struct {
 
 	diverged bool // it has taken an entry otherwise than that was answered
 
-	squeeze *squeeze                     // nil as a rule
 	holds   rare[commandName, *lsm.Hold] // of commands that have missed, until they are applied
 	idle    int                          // see maxIdle
 	quoting rare[uint64, *lsm.Hold]      // of outcomes that wait for their quotations, by index
@@ -279,7 +278,6 @@ func (s *State) decideWith(txn *lsm.Txn, c state.Command, before lsm.Progress, a
 	tx, at := s.tx, before
 	at.Index++
 	tx.begin(txn, c.Scope, at, true)
-	s.favourIfFresh(txn, c.Scope)
 	tx.notesStarts, tx.ages = s.notesStarts, a
 	if c.Due != 0 {
 		return tx.fire(c, s.cfg.Release.Apply)
@@ -421,7 +419,6 @@ func (s *State) Evaluate(scope string, query []byte) (o state.Outcome, until int
 
 func (s *State) query(txn *lsm.Txn, scope string, query []byte) state.Outcome {
 	s.tx.begin(txn, scope, s.applied, false)
-	s.favourIfFresh(txn, scope)
 	if s.tx.retired() {
 		return s.tx.outcome(state.Retired, nil)
 	}
@@ -437,7 +434,6 @@ func (s *State) Maintain(now int64) {
 	//guard:unconfirmed-leap-ages-no-history skip
 	now -= s.applied.Timeline.Skipped
 	if now/1000 != s.now/1000 {
-		s.easeSqueeze(now)
 		for key, w := range s.waiting {
 			if now-w.tried > abandoned || w.idle && w.hold.Crowds() {
 				w.hold.Release()
