@@ -100,8 +100,14 @@ func TestAMachineThatHasBeenSilentIsAskedThriceInEachRound(t *testing.T) {
 	w.bystander().delay = time.Hour
 	w.staysBusy()
 	w.pass(time.Second)
+	var asked int // while it has time to answer
+	w.chief().beforeAsking = func(now time.Duration, q *Question) {
+		if p, s := w.chief().relay.find(q.Number); s.Host == w.bystander().Host && now-p.began < section.ifSlow {
+			asked++
+		}
+	}
 	w.traffic(time.Second)
-	if asked, rounds := w.bystander().asked, w.machines[len(w.machines)-2].asked; asked < 3*rounds-3 {
+	if rounds := w.machines[len(w.machines)-2].asked; asked < 3*rounds-3 {
 		t.Errorf("it has %d tries in %d rounds", asked, rounds)
 	}
 }
