@@ -424,6 +424,20 @@ func TestASaleWithAUsedKeyReleasesNothing(t *testing.T) {
 	knownissue.Expect(t, "DD3", `"state":"released"`, err)
 }
 
+func TestNoChangeIsSoldThatKeepsALegOnADeletedRoute(t *testing.T) {
+	n, c := newNetwork(t, auth.Security{}, false, "r", "back")
+	openBoth(c)
+	sold := "sailings/s/journeys/" + made(t, c, `POST sailings/s/journeys h `+aReturn).Journey
+	c.Expect("POST "+sold+"/sell sale", 200, "")
+	change := made(t, c, "POST "+sold+`/change c {"legs":[{"route":"r","sailing":"s","seats":[2]},{"keep":2}],"customer":"c"}`)
+	n.do(func() { n.delete("back") })
+	var err error
+	if status, _, _ := c.Call("POST sailings/s/journeys/" + change.Journey + "/sell sale2"); status != 409 {
+		err = fmt.Errorf("the sale gets %d", status)
+	}
+	knownissue.Expect(t, "K213", "the sale gets 200", err)
+}
+
 func TestASaleNeedsWordFromTheCatalogOrItsLegs(t *testing.T) {
 	n, c := newNetwork(t, auth.Security{}, false, "r", "back")
 	openBoth(c)

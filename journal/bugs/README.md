@@ -958,3 +958,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [DD2](dd2-favoured-sailings-shut-out-quiet-ones.md) Favoured sailings shut out a route's quiet ones
 - [DD1](dd1-a-watcher-that-was-behind-raised-a-false-alarm.md) A watcher that was behind raised a false alarm
 - [DD3](dd3-a-refused-key-releases-a-journey.md) A sale with a used key releases its journey (open)
+- [DC2, DC3](dc2-rejoins-in-line-are-late-when-needed.md) Rejoins that wait in line are late when they are needed (open)

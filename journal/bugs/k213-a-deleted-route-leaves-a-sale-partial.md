@@ -22,3 +22,6 @@ The model of journeys has that word as a step, at any time after a deletion, and
 **What stays.** A sale that races the deletion gets `journey_broken`, as one that races a cancellation does. A journey that was sold before is not told. Its home cannot tell a leg that has sailed from one that is lost, so closing an old route would break its completed journeys.
 
 **Tests.** `api.TestNoJourneyIsSoldOnceALegsRouteIsDeleted`, which replaces the ledger's of that name, `api.TestASaleNeedsWordFromTheCatalogOrItsLegs`, `catalog.TestAWatchKnowsWhetherItHasEveryDeletionThatIsAnswered` and `e2e.TestAJourneyIsReleasedIfALegsRouteIsDeletedBeforeItsSale`.
+
+**A model tester then found one more way (DC1), which is open.** A change that keeps or amends a leg on the deleted route is sold with 200. Kept legs are not checked, since one may have sailed before its route was deleted.
+`api.TestNoChangeIsSoldThatKeepsALegOnADeletedRoute` is expected to fail.

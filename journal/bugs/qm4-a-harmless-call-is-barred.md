@@ -9,3 +9,6 @@
 **Cost.** Such a trial stops its group's other calls for 10 to 20 ms.
 
 **Tests.** `groupclient.TestOnlyACallThatStandsNamedIsBarred` and `sim.TestACallThatLeadersDiedBesideIsSoonAnswered`. In the latter the workers used to end inside the call, so it was not harmless. They now die as it arrives.
+
+**It is narrowed, and still open.** A model tester found that the story as it first was still fails: there the leaders die while they run the call, after they have named it.
+That story is `sim.TestACallThatLeadersDiedAmidIsSoonAnswered`, which is expected to fail.

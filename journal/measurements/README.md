@@ -58,3 +58,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [runs-of-0.5.0.md](runs-of-0.5.0.md) | what the fixes cost the peak and a real day; the scripts that were restaged |
 | [sixty-six-machines.md](sixty-six-machines.md) | where the time goes on 66 real machines, before and after the work on it; zones, a slow disk and power cuts |
 | [where-the-time-goes-on-one-host.md](where-the-time-goes-on-one-host.md) | the peak on one host: as it is, in memory, and with no replacements |
+| [attack-on-the-work-for-66-machines.md](attack-on-the-work-for-66-machines.md) | three testers on the census, elections, restarts and links; the edited tests that are weaker |

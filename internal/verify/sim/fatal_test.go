@@ -216,3 +216,22 @@ func TestACallThatLeadersDiedBesideIsSoonAnswered(t *testing.T) {
 		s.await(recovery, []*operation{s.send(mail.Write, unlucky)}) // its caller asks again, at the same gateway
 	})
 }
+
+// What is left of QM4. The call is harmless. Leaders happen to die while they run it, and then no more do.
+func TestACallThatLeadersDiedAmidIsSoonAnswered(t *testing.T) {
+	t.Parallel()
+	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 4, errands: true}.play(t, func(s *service) {
+		m := &deadly{s: s}
+		s.program = programOf(m)
+		s.killWorkers()
+		s.call(hold, recovery)
+		s.sendErrand("fatal")
+		if !s.runFor(patience, func() bool { return m.ends >= 5 }) {
+			t.Fatalf("only %d leaders have died", m.ends)
+		}
+		m.cured = true
+		s.call(hold, recovery)
+		s.await(recovery, []*operation{s.send(mail.Write, "fatal")}) // its caller asks again, at the same gateway
+	})
+	knownissue.Expect(t, "QM4", "has no answer after 5s", err)
+}
