@@ -18,6 +18,8 @@ They did not see the fixes for their own finds, nor DA2's and DA3's.
 | the simulator's check of `retired` answers | It is slightly looser, with reason. | Unchanged. |
 | three tests of `rollback` | A shorter pause; a forged overload; none fails with relays turned off. | See [the budget](../decisions/one-budget.md). |
 
+One guard is gone, `bystander-passes-over-chief-that-has-failed`. Its test is unchanged, and now passes without that rule too, since nothing is sent to a chief that owes an answer.
+
 ## Leads
 
 - Twelve of thirteen machines were reverted, and the last had a round trip of 400 ms. It never joined, and writes were lost, before these changes too. That is probably N1. At 300 ms none was.

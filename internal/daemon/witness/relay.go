@@ -71,7 +71,6 @@ const shunFor = 30 * time.Second
 // the machine's memory. While none does, it tries only one a turn. Calls must not overlap.
 func (m *Mirror) fetch(ctx context.Context, turn, shards int) {
 	chiefs := m.circle().Chiefs
-	//guard:bystander-passes-over-chief-that-has-failed time.Since(m.failedChiefs[c.Host]) < shunFor => false
 	likely := slices.DeleteFunc(slices.Clone(chiefs), func(c topology.Machine) bool { return time.Since(m.failedChiefs[c.Host]) < shunFor })
 	if len(likely) == 0 && m.fetchFrom(ctx, chiefs[turn%len(chiefs)].Control, shards) {
 		clear(m.failedChiefs)

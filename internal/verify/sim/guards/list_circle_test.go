@@ -123,11 +123,6 @@ var circleGuards = []guard{
 		symptom: `an old disk serves`,
 	},
 	{
-		name:    "bystander-passes-over-chief-that-has-failed",
-		test:    test{"internal/daemon/witness", "TestABystanderDoesWithoutSomeChiefs"},
-		symptom: `the chief that hangs had`,
-	},
-	{
 		name:    "bystander-tries-next-chief-at-once",
 		test:    test{"internal/daemon/witness", "TestABystanderDoesWithoutSomeChiefs"},
 		symptom: `and the chiefs at`,
