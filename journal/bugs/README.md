@@ -959,3 +959,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [DD1](dd1-a-watcher-that-was-behind-raised-a-false-alarm.md) A watcher that was behind raised a false alarm
 - [DD3](dd3-a-refused-key-releases-a-journey.md) A sale with a used key releases its journey (open)
 - [DC2, DC3](dc2-rejoins-in-line-are-late-when-needed.md) Rejoins that wait in line are late when they are needed (open)
+- [DD4](dd4-a-proxy-held-a-dead-handshake.md) Behind sidecar proxies, routes returned 8 s after hung machines were reset (open with TLS)

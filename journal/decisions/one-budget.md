@@ -58,6 +58,7 @@ The runs above also had counts and fetches up to 2 s apart, and gaps closed up t
 All three are a second apart again. In a deep overload that is up to twice the calls for counts and fetches, and one more connection a second for each machine that has missed counts.
 The runs above also spared late machines every call. That [gave up a protection](../bugs/da2-an-overload-hid-a-machine-whose-datagrams-had-stopped.md), and was taken out.
 A dead server behind a proxy is left by a polite client after 10 s, and by a sentinel or a mail line after 8 or 15 s if several are silent. It was 2 or 3 s.
+The runs also gave shards and mailbox servers 10 s for a proof. That [kept routes down behind proxies](../bugs/dd4-a-proxy-held-a-dead-handshake.md), and was taken out, so a starved cluster may do worse than they show.
 
 ## What failed, and what is left
 

@@ -1,7 +1,10 @@
 package natsbox
 
 import (
+	"io"
+	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -25,6 +28,20 @@ func TestAStarvedServerIsAskedForOneHandshake(t *testing.T) {
 	if n := len(v.conns) / 2; n != 1 {
 		t.Errorf("%d connections", n)
 	}
+}
+
+// Bug DD4. A proxy keeps the connection open, though the machine that took the challenge has been reset.
+func TestAChallengeThatAProxySwallowsIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, proxy := net.Pipe()
+		defer conn.Close()
+		go io.Copy(io.Discard, proxy)
+		began := time.Now()
+		_, _, err := challenge(conn, auth.Security{Token: "token", Own: true})
+		if took := time.Since(began); err == nil || took != giveUpAfter {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
 }
 
 // Bug QO4.

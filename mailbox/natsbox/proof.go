@@ -19,7 +19,7 @@ const maxGreeting = 8 << 10
 // challenge has a new connection's server prove that it is one of the cluster's own. It returns the
 // server's name, and the greeting that came first, which the NATS client has yet to read.
 func challenge(conn net.Conn, s auth.Security) (name string, greeting []byte, _ error) {
-	conn.SetDeadline(time.Now().Add(s.Patience(giveUpAfter)))
+	conn.SetDeadline(time.Now().Add(giveUpAfter))
 	word := rand.Text()
 	if _, err := fmt.Fprint(conn, mailbox.Challenge, word, "\r\n"); err != nil {
 		return "", nil, err

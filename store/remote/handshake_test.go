@@ -2,14 +2,18 @@ package remote
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -32,13 +36,7 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 
 func TestAStarvedShardIsAskedForOneHandshake(t *testing.T) {
 	t.Parallel()
-	t.Run("TLS", func(t *testing.T) { starveShard(t, withTLS(t)) })
-	t.Run("a proof", func(t *testing.T) { starveShard(t, auth.Security{Token: "token", Own: true}) }) // bug QO4
-}
-
-func starveShard(t *testing.T, link auth.Security) {
-	t.Parallel()
-	cfg := shard.Config{Security: link}
+	cfg := shard.Config{Security: withTLS(t)}
 	l, err := cfg.Security.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -65,4 +63,40 @@ func starveShard(t *testing.T, link auth.Security) {
 	if _, err := s.Read(ctx, store.Query{Partition: "p"}); err != nil || gate.accepted.Load() != 1 {
 		t.Errorf("%d connections: %v", gate.accepted.Load(), err)
 	}
+}
+
+// Bug DD4.
+func TestAHandshakeThatAProxySwallowsIsGivenUp(t *testing.T) {
+	if err := redialPastProxy(t, auth.Security{Token: "token"}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAHandshakeOfTLSThatAProxySwallowsIsGivenUp(t *testing.T) {
+	knownissue.Expect(t, "DD4", "dialled again after", redialPastProxy(t, withTLS(t).Client()))
+}
+
+// redialPastProxy calls a shard through a proxy that keeps connections open, though the machine that took
+// their bytes has been reset. It returns an error unless a second one is tried in the time that a call has.
+func redialPastProxy(t *testing.T, link auth.Security) (late error) {
+	synctest.Test(t, func(t *testing.T) {
+		s := dial(t, Config{Shards: []string{"shard:1"}, Security: link})
+		dialled := make(chan time.Time, 2)
+		s.Client.dial = func(context.Context, string, ...string) (net.Conn, error) {
+			dialled <- time.Now()
+			conn, proxy := net.Pipe()
+			t.Cleanup(func() { proxy.Close() })
+			go io.Copy(io.Discard, proxy)
+			return conn, nil
+		}
+		for len(dialled) < 2 {
+			s.Read(t.Context(), store.Query{Partition: "p"})
+		}
+		synctest.Wait()
+		first, second := <-dialled, <-dialled
+		if took := second.Sub(first); took > store.Timeout+store.Grace {
+			late = fmt.Errorf("dialled again after %v", took)
+		}
+	})
+	return late
 }

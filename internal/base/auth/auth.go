@@ -182,10 +182,11 @@ func (l TLSListener) Accept() (net.Conn, error) {
 }
 
 // Patience returns how long a client should give a server that has accepted its connection to answer for the
-// first time, where it would give usual with no handshake. One of TLS costs the server as much as dozens of calls,
-// and a proof a few. If a starved server's clients gave up and began again, it would never get to anything else.
+// first time, where it would give usual in the clear. A TLS handshake costs the server as much as dozens
+// of calls. If a starved server's clients gave up and began again, it would never get to anything else.
+// A proof is cheap, and gets no longer: a proxy may hold the connection open for a machine that is gone.
 func (s Security) Patience(usual time.Duration) time.Duration {
-	if s.CA == "" && !s.Challenges() {
+	if s.CA == "" {
 		return usual
 	}
 	return max(usual, listener.AuthTimeout)
