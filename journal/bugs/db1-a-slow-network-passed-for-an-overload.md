@@ -16,7 +16,7 @@ The tester's script then gave writes of 0.5 s, and routes were back in 2.3 to 2.
 | that, or beyond the least of four if they agree | 6, 324 ms | up to 140 ms, for 2 s |
 | **that, and a lucky answer is judged by the median of eight** | 90, 650 ms | under 200 ms, and none after 3 s |
 
-**Cost.** A starved cluster has a third less slack, as the table shows. Eight shards among 100 such machines ask 1,840 questions a second, for 1,320.
+**Cost.** A starved cluster has a third less slack, as the table shows. Eight shards among 100 such machines ask about 1,800 questions a second, for 1,300.
 An overload whose delay is steady and under 250 ms brings none, and a network whose delay varies threefold still brings one. The tests that staged an overload by a fixed delay of 60 or 100 ms now draw each delay, with a mean of 80 or 100.
 
 **Tests.** `rollback.TestASlowNetworkKeepsNoSlack` and `TestAClusterThatIsStarvedFromItsStartHasASlack`.

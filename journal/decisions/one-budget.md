@@ -56,6 +56,7 @@ With 96 machines and both bursts, the old build took 7.4 s. An early trial, whos
 In an overload a write takes 0.3 to 1 s.
 The runs above also had counts and fetches up to 2 s apart, and gaps closed up to 9 s apart. How far a disk can go back unseen rests on those, and any fetch of over 20 ms spaced them, on a slow network too.
 All three are a second apart again. In a deep overload that is up to twice the calls for counts and fetches, and one more connection a second for each machine that has missed counts.
+With that and the slack that allows for distance, 160 machines on four cores were ready in 101 s, and without them in 85 s. That is one run each on a busy host, and the bursts were not run again.
 The runs above also spared late machines every call. That [gave up a protection](../bugs/da2-an-overload-hid-a-machine-whose-datagrams-had-stopped.md), and was taken out.
 A dead server behind a proxy is left by a polite client after 10 s, and by a sentinel or a mail line after 8 or 15 s if several are silent. It was 2 or 3 s.
 The runs also gave shards and mailbox servers 10 s for a proof. That [kept routes down behind proxies](../bugs/dd4-a-proxy-held-a-dead-handshake.md), and was taken out, so a starved cluster may do worse than they show.
