@@ -111,18 +111,31 @@ This is `bf2267d3`, in one run of 380 s. All 16.1 million acknowledged writes we
 
 Those two restarts took **about 5.4 and 6.4 s** from the median machine's start to the last route's write. In the second, the last machine was started 1.6 s after the median. [A traced one](../decisions/a-restart-in-series.md) took 5.7.
 
+## After the testers' finds
+
+`fbf15f5e` ran once more, on other hosts, and no answer was wrong. Its disks took 7 ms a frame, for 2. The mean round trip was 3.9 ms, so the limit is 37, and it used 28.2 cores.
+
+| | write p50, p99 | the longest gap, s |
+|---|---|--:|
+| 72 s with no fault† | 77, 313 | 0.9 |
+| a zone is cut off† | 107, 1,073 | **3.4** |
+| it returns | 78, 350 | 1.9 |
+
+The slowest 1% of the calm writes spent 330 of their 450 ms before the gateway, at a generator that was late. The gap of 3.4 s was not traced.
+
 ## The goals, and what stands in the way
 
 | goal | outcome |
 |---|---|
-| p50 within twice the limit | Met in the last run, at 1.8 times. The two before it had 2.3 and 2.1. |
-| p99 within twice p50 | Met in one valid stretch of 29 s. Two valid runs of 45 s had 2.05 and 2.07 times, and a late generator made it 4.9. |
-| 22 cores | **Missed:** 27. |
-| gaps of 1 s with no fault; of 3 s as a zone leaves or returns | Met in this run, and the first in four more. |
+| p50 within twice the limit | Met in one run of four, at 1.8 times. The others had 2.3, 2.1 and 2.1. |
+| p99 within twice p50 | Met in one valid stretch of 29 s. Two valid runs of 45 s had 2.05 and 2.07 times, and late generators made it 4.9 and 4.1. |
+| 22 cores | **Missed:** 27 to 28. |
+| gaps of 1 s with no fault | Met in all six runs since the workers were spread. |
+| gaps of 3 s as a zone leaves or returns | Met in two cuts of three, and all three returns. |
 | 5 s after a power cut | **Missed** in three cuts of three. |
 
 - **The wait.** The save and the census hold a frame for 20 ms beyond its disk, and the slowest of 66 machines sets that. The rule allows no less, short of [early acknowledgments](../decisions/early-acknowledgments.md).
 - **The cores.** One host does the same work on 15.6. Here a wake-up costs far more: a machine that only answers censuses spends 0.04 cores on 330 datagrams a second. `up` takes 4.9 cores, half of them on the twelve shards' machines.
 - **The power cut.** A rejoin needs all five workers, so the last route waits for the slowest worker's 333 logs.
 
-The runs on this page took 179 core-hours. The 1,000 real machines have not been run.
+The runs on this page took 196 core-hours. The 1,000 real machines have not been run.
