@@ -37,3 +37,5 @@ None that stopped served again before it was ended, up to 45 s later. The runs t
 
 **Tests.** `rollback.TestAnOverloadBringsFewerQuestionsAndEndsWithItsCause` and `TestShardsAskLessOfEveryKindInAnOverload`. For the second fix, `rollback.TestLateAnswersBringFewQuestionsAndCalls` counts 1,200 questions a second where there were 10,700 and 144 calls.
 Also [`httpjson`'s](../../internal/base/httpjson/late_test.go), `shard.TestACallerGoesOnWaitingOnlyForWitnessesThatAreSlow` and `natsbox.TestServersThatAreLateTogetherKeepTheirConnections`.
+
+**Three parts of the second fix have since been undone or narrowed,** for DA2, DB1 and DB2, and DD4. After that, 160 machines on four cores were not ready in 60 s, in one run. The bursts have not been run again.

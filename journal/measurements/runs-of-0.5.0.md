@@ -22,6 +22,37 @@ Only the last lines of each report were kept, so the peak's cores and its verdic
 
 The fixes were not timed apart. Those that came after `a3f5b2ab`, for expired holds, low disks and places, are not in these runs.
 
+## After the work for 66 machines
+
+`3f2eb2aa` and `9b0e327f` ran in turn on such a VM. No answer was wrong, and † marks a late generator. The fixes for the testers' finds came later, and are not in these runs.
+
+| | `3f2eb2aa` | `9b0e327f` |
+|---|---|---|
+| the peak for 20 s: write p50, ms | 19.7†, 18.0, 18.0 | 19.2, 18.2, 18.7 |
+| p99 | 444†, 26.8, 26.6 | 27.9, 26.1, 27.3 |
+| cores; and those that the host took | 14.6†, 14.3, 14.1; 1.6, 0, 0 | 14.8, 14.3, 14.8; 0.2, 0, 0 |
+| the peak for ten minutes: p50 | | 19.5, 19.3, 19.5 |
+| p99; p99.9 | | 31.9, 31.4, 30.8; 58, 50, 45 |
+| cores; the longest gap, s | | 15.6 each; 0.8, 1.1, 0.3 |
+| `flood --duration 10s`: the share of the most that was decided, % | 72, 71†, 89 | 71, 78, 66 |
+| waits were normal after, s | 2, 6†, 2 | 3, 1, **not within the run** |
+| the longest gap, s | 1.1, 1.1†, 0.8 | **2.6, 1.9, 1.2** |
+
+**One host is as it was,** and ten minutes miss 28 ms on 15 cores. [The disk and the replacements](where-the-time-goes-on-one-host.md) stand in the way.
+**A flood is no better, and its gaps are longer in all three pairs.** That was not traced.
+
+1,000 machines as processes ran twice, with no memory written beforehand. Both runs are invalid. They were ready in 42 and 31 s.
+
+    bin/mayfly bench --machines 1000 --shard-machines 30 --front-machines 12 --routes 200 --nodes-per-worker 20 \
+        --rate 2000 --past 0 --follow=false --warmup 3s --duration 10s --phases steady,dead-launchers --victims 10
+
+| | write p50, p99, ms | the longest gap, s | cores; taken |
+|---|---|---|---|
+| steady† | 469, 3,129; 128, 549 | 3.1; 0.9 | 25 and 6.8; 27 and 2.4 |
+| ten dead† | 3,719, 7,275; 1,122, 2,294 | **6.4**; 3.7 | 32 and 3.2; 27 and 4.2 |
+
+**So that step has not been passed,** and 1,000 real machines have not been run.
+
 ## The testers' scripts
 
 [A patch](restaged-for-0.5.0.patch) has the steps that sound fixes made necessary: `--replace` or `--trial` at a restore, a dry run before `accept-loss --yes`, a mended program for BC5, and the route's own refusal for BE4.
