@@ -51,7 +51,15 @@ The fixes were not timed apart. Those that came after `a3f5b2ab`, for expired ho
 | steady† | 469, 3,129; 128, 549 | 3.1; 0.9 | 25 and 6.8; 27 and 2.4 |
 | ten dead† | 3,719, 7,275; 1,122, 2,294 | **6.4**; 3.7 | 32 and 3.2; 27 and 4.2 |
 
-**So that step has not been passed,** and 1,000 real machines have not been run.
+To see whether that was the code or the host, `cb150877` and `baf8c2ed` then ran the steady phase in turn, for 8 s. All six runs are invalid, and none had a wrong answer.
+
+| | `cb150877`† | `baf8c2ed`† |
+|---|---|---|
+| write p50, ms | 52, 43, 39 | 78, 43, 42 |
+| p99 | 264, 303, 184 | 210, 187, 186 |
+| cores, of which `up` takes 15 or 16 | 26.7, 25.5, 25.5 | 25.9, 25.7, 25.4 |
+
+**The two are alike, and both fill the host.** No run of 1,000 processes has been valid, the ten deaths have no control, and 1,000 real machines have not been run.
 
 ## The testers' scripts
 
